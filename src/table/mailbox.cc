@@ -1,7 +1,6 @@
 #include "table/mailbox.h"
 
 #include <algorithm>
-#include <climits>
 
 #include "base/freed_pages.h"
 

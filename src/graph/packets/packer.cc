@@ -96,6 +96,7 @@ bool Packer::put_names() {
 }
 
 void Packer::finish(size_t sparks) {
+  if (sparks > 0 && cuts_ > 0) tables_.directory.note_cut_input();
   const bool has_names = put_names();
   result_.bytes = writer_.finish();
   number_packet(tables_.directory.end_visits() > sparks || has_names || !known_.empty());
@@ -155,6 +156,7 @@ void Packer::set_limits(std::span<const Value> roots) {
            measure_.fits(roots, plan_.reader, scope, plan_.whole_bytes);
   };
   const bool fits_as_it_is = fits(Measure::Scope::All);
+  const uint64_t declared = tables_.regions.declared();
   const bool is_strict = !fits_as_it_is && cut_heads(roots);
   if (fixed_bytes != 0) return;
   // A placeholder in a head would keep all that leads to it out of later regions.
@@ -166,7 +168,7 @@ void Packer::set_limits(std::span<const Value> roots) {
   if (plan_.whole_bytes == 0 || is_strict) return;
   // The measure leaves out addresses.
   const size_t whole_limit = 4 * plan_.whole_bytes;
-  if (fits_as_it_is || (tables_.options.has_regions && fits(Measure::Scope::All))) {
+  if (fits_as_it_is || (tables_.regions.declared() != declared && fits(Measure::Scope::All))) {
     limit_ = private_limit_ = whole_limit;
     plan_.order = Order::DepthFirst;
   } else if (fits(Measure::Scope::Private)) {

@@ -20,7 +20,7 @@ constexpr size_t kLimitPerCredit = 64;
 constexpr size_t kFreePieces = 16;
 // A purchase has all of a region sealed, so the credit must cover one part in so many.
 constexpr int64_t kBytesPerCreditByte = 8;
-constexpr size_t kMembersPerBought = 16;  // When a family is pruned.
+constexpr size_t kMaxSiblings = 2048;
 constexpr uint32_t kReadingsOfAColumn = 4;
 constexpr uint64_t kLargestPerMeanColumn = 8;
 constexpr size_t kMaxHabits = 128;
@@ -33,8 +33,6 @@ constexpr size_t kRememberedTasks = 4096;
 bool earns(const Region& region, uint32_t piece) {
   return piece != piece::kRoot || region.is_rest || region.is_small();
 }
-
-bool is_entered(const Region& region) { return region.is_rooted || region.is_rest; }
 
 uint64_t serial_of(const Region* region) { return region->supply.serial; }
 
@@ -49,10 +47,10 @@ void visit_siblings(Family& family, const Visit& visit) {
   const std::vector<Region*>& members = family.members;
   const size_t first = std::ranges::lower_bound(members, family.last.serial, {}, serial_of) - members.begin();
   const auto goes_on = [&](size_t index) {
-    return members[index]->is_cut_off || !is_entered(*members[index]) || visit(*members[index]);
+    return members[index]->is_cut_off || !members[index]->is_rooted || visit(*members[index]);
   };
   const bool has_last = first < members.size() && members[first]->supply.serial == family.last.serial;
-  for (size_t index = first; index < members.size(); ++index) {
+  for (size_t index = first; index < std::min(members.size(), first + kMaxSiblings); ++index) {
     const uint32_t column = members[index]->label.column;
     const bool is_in_row =
         index == first
@@ -61,7 +59,7 @@ void visit_siblings(Family& family, const Visit& visit) {
     if (!(family.is_crossed || is_in_row) || !goes_on(index)) return;
   }
   if (!family.is_crossed) return;
-  for (size_t index = first; index-- > 0;) {
+  for (size_t index = first; index-- > first - std::min(first, kMaxSiblings);) {
     if (members[index]->supply.cohort != family.last.cohort || !goes_on(index)) return;
   }
 }
@@ -82,7 +80,7 @@ void Buyer::want(Value remote, uint64_t task) {
                     tables_.host.now()});
   ++tables_.counters.fetch_round_trips;
   if (family.waits++ == 0) buying_.push_back(&family);
-  if (is_entered(region))
+  if (region.is_rooted)
     note_place(family,
                {region.supply.serial, region.supply.cohort, region.column_of(reference.piece),
                 region.label.column != kNoColumn},
@@ -92,7 +90,7 @@ void Buyer::want(Value remote, uint64_t task) {
   ask_for(region, reference.piece, reference.span);
   sort_leads();
   buy_leads(family);
-  if (is_entered(region))
+  if (region.is_rooted)
     family.is_read_in_columns() ? buy_column(family, family.last.column) : buy_whole(family);
   post_.flush();
 }
@@ -197,7 +195,8 @@ void Buyer::note_place(Family& family, Family::Place place, uint64_t task) {
   // A task that reads one whole column after another also waits in the same row each time.
   const bool has_read_column = family.readings_of(before.column) - before.readings >= kReadingsOfAColumn;
   const bool is_same_row = (before.serial == place.serial && !has_read_column) || place.is_part;
-  family.is_crossed = family.is_crossed || (before.serial != place.serial && !is_later_part);
+  if (before.serial != place.serial && !is_later_part && !std::exchange(family.is_crossed, true))
+    ++family.changes;
   family.is_read_in_rows =
       family.is_read_in_rows || (is_same_row && before.column != kNoColumn && place.column != kNoColumn &&
                                  before.column != place.column);
@@ -344,13 +343,17 @@ void Buyer::ask_for_column(Region& region, uint32_t column) {
 }
 
 void Buyer::buy_whole(Family& family) {
-  size_t bought = 0;
-  visit_siblings(family, [&](Region& region) {
-    const bool goes_on = family.credit_bytes > 0 && buy_rest(region);
-    bought += is_bought(&region) ? 1 : 0;
-    return goes_on;
-  });
-  if (kMembersPerBought * bought > family.members.size()) std::erase_if(family.members, is_bought);
+  if (family.credit_bytes <= 0) return;
+  // Nothing that it would look at has changed.
+  const std::pair state(family.changes.load(), family.last.serial);
+  if (family.sated_at == state) return;
+  bool goes_on = true;
+  visit_siblings(family,
+                 [&](Region& region) { return goes_on = buy_rest(region) && family.credit_bytes > 0; });
+  if (goes_on) family.sated_at = state;
+  if (family.members.size() < family.prune_at) return;
+  std::erase_if(family.members, is_bought);
+  family.prune_at = family.members.size() + family.members.size() / 4;
 }
 
 bool Buyer::buy_rest(Region& region) {
@@ -460,12 +463,14 @@ void Buyer::on_manifest(ByteReader& in, PeerId from, Address address) {
   Region* region = tables_.regions.find(address);
   if (region == nullptr || region->state() != Region::State::Busy || region->supply.source != from) return;
   if (pieces * 2 * sizeof(Value) > tables_.heap.limit_bytes()) return tables_.regions.cut_off(*region);
-  const bool is_held = tables_.regions.is_held(*region);
+  const Region* holder = tables_.regions.holder_of(*region);
   for (const auto& [label, is_rest] : bases) {
     Region& base = tables_.regions.hear_of(label);
-    if (is_rest) base.is_rest = true;
-    if (is_held && !base.is_own() && !tables_.regions.is_held(base))
-      base.card.pointer(Card::kKeeper) = region->card;
+    if (is_rest && !base.is_rest.exchange(true)) base.note_root_reference();
+    // The newest holder takes over, which lets the older ones go.
+    if (Value& keeper = base.card.pointer(Card::kKeeper);
+        holder != nullptr && !base.is_own() && (Card::is(follow(keeper)) || !tables_.regions.is_held(base)))
+      keeper = holder->card;
     if (base.home() == region->home() && base.state() == Region::State::Named && !base.is_cut_off)
       base.supply.source = from;
     manifest.bases.push_back(&base);
@@ -487,6 +492,8 @@ void Buyer::on_manifest(ByteReader& in, PeerId from, Address address) {
     std::fill(supply.is_asked.begin() + first, supply.is_asked.begin() + end, true);
   const int64_t coming = std::ranges::count(supply.is_asked, true);
   family.credit_bytes -= coming * static_cast<int64_t>(region->mean_piece_bytes());
+  std::cmp_equal(coming, pieces) ? static_cast<void>(supply.bought = pieces)
+                                 : static_cast<void>(++family.changes);
   expect(*region, coming);
   expect(*region, -1);
   for (const uint32_t column : std::exchange(supply.columns, {})) ask_for_column(*region, column);
@@ -518,6 +525,7 @@ void Buyer::change_source(Region& region, PeerId source) {
   supply.source = source;
   supply.is_asked.assign(supply.is_asked.size(), false);
   supply.bought = 0;
+  ++supply.family->changes;
   supply.family->credit_bytes += std::exchange(supply.charged_bytes, 0);
   if (!region.is_known()) region.set_state(Region::State::Named);
 }

@@ -247,7 +247,7 @@ Value Decoder::take_mention(uint8_t op, const char8_t*& at, Value* place) {
     }
     if (Region& base = reference.region(); op == piece::kForeign && !base.is_own()) {
       const bool is_root = reference.piece == piece::kRoot;
-      if (is_root) base.is_rooted = true;
+      if (is_root) base.note_root_reference();
       if ((!is_root || base.is_small()) && base.bytes_of(reference.piece) == nullptr)
         leads_.push_back({base.label.address, reference.piece, reference.span});
     }

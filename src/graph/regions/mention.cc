@@ -51,7 +51,7 @@ Value take_mention(Tables& tables, const RegionMention& mention, PeerId sender, 
       region.state() == Region::State::Named && region.supply.source == region.home() &&
       !region.supply.is_direct && !tables.regions.is_held(region))
     region.supply.source = sender;
-  if (mention.piece == piece::kRoot) region.is_rooted = true;
+  if (mention.piece == piece::kRoot) region.note_root_reference();
   if (mention.is_held) take_hold(tables, region, sender);
   if (const Value object = region.object(mention.piece); !object.is_immediate()) return object;
   if (const Entry entry = tables.directory.find(mention.name);

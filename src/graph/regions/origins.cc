@@ -10,7 +10,7 @@ Value Origins::fill(Origin origin, Value object, bool is_notable) {
   is_notable = is_notable && can_have(object);
   Fresh& fresh = fresh_[heap::this_evaluator()];
   const std::scoped_lock lock(fresh.lock);
-  fresh.items.push_back({origin.region, origin.piece, is_notable});
+  fresh.items.push_back({object, origin.region, origin.piece, is_notable});
   if (is_notable && can_mark(object)) add_hint(object, Mark::Piece);
   return object;
 }
@@ -27,9 +27,9 @@ Origin Origins::List::find(Value object) {
   constexpr size_t kAhead = 8;
   if (indexed == 0) index.reserve(items.size());
   for (; indexed < items.size(); ++indexed) {
-    if (indexed + kAhead < items.size()) index.prefetch(items[indexed + kAhead].cell().load().bits);
+    if (indexed + kAhead < items.size()) index.prefetch(items[indexed + kAhead].object.bits);
     const Item& item = items[indexed];
-    if (item.is_notable && !item.region->is_cut_off) index[item.cell().load().bits] = indexed;
+    if (item.is_notable) index[item.object.bits] = indexed;
   }
   const auto found = index.find(object.bits);
   if (found == index.end() || items[found->second].region->is_cut_off) return {};
@@ -60,14 +60,16 @@ void Origins::sweep(const heap::Collector& collector) {
 void Origins::place(std::span<const Item> items, const heap::Collector& collector) {
   constexpr size_t kAhead = 16;
   for (size_t i = 0; i < items.size(); ++i) {
-    if (i + 2 * kAhead < items.size()) __builtin_prefetch(&items[i + 2 * kAhead].cell());
-    if (i + kAhead < items.size()) __builtin_prefetch(items[i + kAhead].cell().load().object());
-    const Item& item = items[i];
-    Value object = item.cell().load(std::memory_order_relaxed);
-    const bool stays = !(collector.is_major() && item.region->is_cut_off) && collector.survives(object) &&
-                       object.is_evaluated();
-    item.cell().store(stays ? object : Value{}, std::memory_order_relaxed);
-    if (stays) (collector.is_young(object) ? young_ : old_).items.push_back(item);
+    if (i + kAhead < items.size()) {
+      __builtin_prefetch(items[i + kAhead].object.object());
+      __builtin_prefetch(&items[i + kAhead].region->is_cut_off);
+    }
+    Item item = items[i];
+    const bool stays = !(collector.is_major() && item.region->is_cut_off) &&
+                       collector.survives(item.object) && item.object.is_evaluated();
+    if (!stays || item.object != items[i].object)
+      item.cell().store(stays ? item.object : Value{}, std::memory_order_relaxed);
+    if (stays) (collector.is_young(item.object) ? young_ : old_).items.push_back(item);
   }
 }
 

@@ -59,6 +59,7 @@ class Origins {
 
  private:
   struct Item {
+    Value object;  // As in its cell, which lies far away.
     Region* region = nullptr;
     uint32_t piece = 0;
     bool is_notable = false;

@@ -118,6 +118,9 @@ class Region {
   [[nodiscard]] State state() const { return state_.load(std::memory_order_acquire); }
   [[nodiscard]] bool is_known() const { return state() == State::Known; }
   void set_state(State state) { state_ = state; }
+  void note_root_reference() {
+    if (!is_rooted && !is_rooted.exchange(true) && supply.family != nullptr) ++supply.family->changes;
+  }
   // Makes it Known. `blocks` are all of its pieces, or none.
   void publish(Manifest manifest, std::vector<PieceBlock> blocks);
 
@@ -174,7 +177,7 @@ class Region {
   StandIns stand_ins;              // What an outbox's mentions of other regions stood for, to make it so.
   std::atomic<uint64_t> unread_bytes = 0;  // That have been decoded ahead.
   std::atomic<bool> is_due = false;     // A task has been woken to decode it, so its bytes are not dropped.
-  std::atomic<bool> is_rooted = false;  // This node has had a reference to its root.
+  std::atomic<bool> is_rooted = false;  // This node has had a reference to its root, or soon will.
   std::atomic<bool> is_rest = false;    // The seal of another region has left it over.
   std::atomic<bool> is_cut_off = false;
   std::atomic<bool> is_declined =

@@ -25,7 +25,7 @@ constexpr size_t kLastingPieceBytes = size_t{1} << 20;
 constexpr size_t kPiecesPerOutbox = 64;
 constexpr size_t kPiecesPerLongSeal = 8192;
 constexpr size_t kMostLikely = 4096;
-constexpr size_t kLeastGrowthBytes = size_t{16} << 20;
+constexpr size_t kLeastGrowthBytes = size_t{96} << 20;
 
 Regions::Sizes sizes_for(size_t packet_bytes) {
   if (packet_bytes == 0) return {.piece_bytes = 512, .message_bytes = size_t{256} << 10, .slice_steps = 8192};
@@ -310,14 +310,19 @@ std::vector<Lead> Regions::take_leads() {
   return std::exchange(leads_, {});
 }
 
-bool Regions::is_held(const Region& region) {
-  Value keeper = region.card;
-  for (; Card::is(keeper); keeper = follow(keeper.pointer(Card::kKeeper))) {
-    if (Card::region(keeper).is_cut_off) return false;
-    if (Card::region(keeper).is_own()) return true;
+const Region* Regions::holder_of(const Region& region) {
+  for (const Region* above = &region; !above->is_cut_off;) {
+    if (above->is_own()) return above;
+    const Value keeper = follow(above->card.pointer(Card::kKeeper));
+    if (!Card::is(keeper)) {
+      const Placeholder* record = tables_.placeholders.of(keeper);
+      return record != nullptr && record->holder != kNoPeer && !tables_.links.is_suspected(record->holder)
+                 ? above
+                 : nullptr;
+    }
+    above = &Card::region(keeper);
   }
-  const Placeholder* record = tables_.placeholders.of(keeper);
-  return record != nullptr && record->holder != kNoPeer && !tables_.links.is_suspected(record->holder);
+  return nullptr;
 }
 
 Entry Regions::entry_of(const Region& region) {
@@ -367,8 +372,9 @@ std::vector<heap::Heap::Substitution> Regions::evictions(const absl::flat_hash_s
 
 bool Regions::is_bloated() const {
   const size_t growth_bytes =
-      std::max(kLeastGrowthBytes, swept_bytes_ + tables_.heap.statistics().live_bytes / 2);
-  return bytes_ > swept_bytes_ + std::min(growth_bytes, tables_.heap.limit_bytes() / kLimitPerSealed);
+      std::max(kLeastGrowthBytes,
+               swept_bytes_ + 2 * (tables_.heap.statistics().live_bytes + tables_.heap.lasting_bytes()));
+  return bytes_ > swept_bytes_ + std::min(growth_bytes, tables_.heap.limit_bytes() / kLimitPerSealed / 2);
 }
 
 bool Regions::trace_rooted(heap::Collector& collector) {
@@ -405,7 +411,7 @@ void Regions::cut_off_unreached(const heap::Collector& collector) {
 void Regions::sweep(const heap::Collector& collector) {
   if (!collector.is_major()) return;
   // The next round will have about as many.
-  if (bytes_ > kLeastGrowthBytes)
+  if (bytes_ > kLeastGrowthBytes / 8)
     keep_freed_pages(std::min(2 * bytes_, tables_.heap.limit_bytes() / kLimitPerSealed));
   const auto is_cut_off = [](const Region* region) { return region->is_cut_off.load(); };
   for (auto& [number, family] : families_) std::erase_if(family.members, is_cut_off);

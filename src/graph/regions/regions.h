@@ -109,8 +109,12 @@ class Regions : public machine::Opener {
   [[nodiscard]] uint64_t heard() const { return heard_; }
   // Since the last call.
   std::vector<Lead> take_leads();
+  // How many of its own there have been. It needs a pause.
+  [[nodiscard]] uint64_t declared() const { return declared_; }
   // Whether a hold of this node keeps it at its home.
-  bool is_held(const Region& region);
+  bool is_held(const Region& region) { return holder_of(region) != nullptr; }
+  // The region that has that hold: itself, or one that is built on it.
+  const Region* holder_of(const Region& region);
   // The one that other nodes hold.
   Entry entry_of(const Region& region);
   static Address address_of_exit(const Region& region, uint32_t piece);

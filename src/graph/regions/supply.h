@@ -55,6 +55,9 @@ struct Family {
   int64_t credit_bytes = 0;
   uint64_t waits = 0;
   Place last;
+  std::atomic<uint64_t> changes = 0;       // It rises whenever there is more to buy whole.
+  std::pair<uint64_t, uint64_t> sated_at;  // That and the last place, when there was nothing left.
+  size_t prune_at = 0;
   std::vector<Lead> leads;  // The last is bought first.
   std::vector<Habit> habits;
   uint64_t habit_serial = 0;                    // Of the last member that they were bought from.

@@ -129,10 +129,12 @@ class Directory {
   void add_reader(Entry entry, PeerId peer) { reader(page(entry), peer).read |= bit(entry); }
   // Whether it is an input of so many loans that a borrower probably has it, from one lender or another.
   [[nodiscard]] bool is_widespread(Entry entry) const {
-    constexpr size_t kReaders = 3;
-    return has(entry, Flag::Shared) && (has(entry, Flag::Cached) || (page(entry).readers.size() >= kReaders &&
-                                                                     readers(entry).size() >= kReaders));
+    // A wrong guess costs a round trip, but lets a relay send the rest of an input that packets cut.
+    const size_t least = has_cut_inputs_ ? 3 : 16;
+    return has(entry, Flag::Shared) && (has(entry, Flag::Cached) || (page(entry).readers.size() >= least &&
+                                                                     readers(entry).size() >= least));
   }
+  void note_cut_input() { has_cut_inputs_ = true; }
   [[nodiscard]] std::vector<PeerId> readers(Entry entry) const;
 
   // An entry is pinned while any peer holds it. Returns false if this one did already.
@@ -251,6 +253,7 @@ class Directory {
   std::vector<uint32_t> emptied_pages_;
   uint64_t next_slot_ = 0;
   bool has_cache_hit_ = false;
+  bool has_cut_inputs_ = false;
 };
 
 }  // namespace lazuli::graph
