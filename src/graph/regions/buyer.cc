@@ -219,7 +219,7 @@ int64_t Buyer::most_credit_bytes() const {
 void Buyer::earn(Family& family, PeerId source, uint64_t waits, Duration waited) {
   const net::LinkEstimate link =
       source == kSelf ? net::LinkEstimate{} : tables_.host.estimate(tables_.links.peer(source));
-  const uint64_t read_bytes = family.read_bytes;
+  const uint64_t read_bytes = family.worth_bytes();
   family.credit_bytes =
       policy::credit_bytes({.credit_bytes = family.credit_bytes,
                             .waits = waits,
@@ -237,7 +237,7 @@ void Buyer::ask_for(Region& region, uint32_t piece, uint32_t span) {
       std::max(family.credit_bytes, static_cast<int64_t>(kFreePieces * tables_.regions.sizes().piece_bytes));
   if (region.state() == Region::State::Named) {
     const auto likely_bytes = static_cast<int64_t>(std::max(family.mean_bytes, region.label.estimate_bytes));
-    open(region, {piece, span, static_cast<uint64_t>(credit_bytes), family.is_read_in_rows, true},
+    open(region, {piece, span, static_cast<uint64_t>(credit_bytes), family.takes_rows(), true},
          family.is_read_in_columns() && region.label.column == kNoColumn
              ? 0
              : std::min(credit_bytes, likely_bytes));
@@ -365,7 +365,7 @@ bool Buyer::buy_rest(Region& region) {
       return false;
     const int64_t cost_bytes = std::min(family.credit_bytes, static_cast<int64_t>(likely_bytes));
     open(region,
-         {.budget_bytes = 2 * static_cast<uint64_t>(cost_bytes), .takes_columns = family.is_read_in_rows},
+         {.budget_bytes = 2 * static_cast<uint64_t>(cost_bytes), .takes_columns = family.takes_rows()},
          cost_bytes);
   }
   if (!region.is_known()) return true;
@@ -384,7 +384,7 @@ bool Buyer::can_spend() const {
   const size_t lot_bytes = tables_.regions.sizes().message_bytes;
   return !buying_.empty() &&
          (heard_ != tables_.regions.heard() || std::ranges::any_of(buying_, [&](const Family* family) {
-            return family->read_bytes - family->earning_bytes >= lot_bytes;
+            return family->worth_bytes() - family->earning_bytes >= lot_bytes;
           }));
 }
 

@@ -12,6 +12,7 @@ namespace {
 
 // Less costs more as a region than as a copy. Once a value is large, all its other parts are regions.
 constexpr size_t kLeastPartWords = 96;
+constexpr size_t kLeastOutboxWords = 512;
 constexpr size_t kLeastProbeSteps = 256;
 constexpr size_t kStepsPerHole = 4;
 constexpr size_t kMentionWords = 8;
@@ -216,6 +217,10 @@ Heads::Verdict Heads::probe(Value value, size_t least_words) {
     }
     words += header.words();
     const size_t count = header.pointer_count();
+    // Many nodes may want a part of it.
+    if (steps <= kMaxRecordFields && use_ != Use::Input && header.kind() == Kind::Array &&
+        count > kSampledElements)
+      least_words = std::min(least_words, kLeastOutboxWords);
     const size_t stride = 1 + count / kSampledElements;
     for (size_t i = count; i > 0; i -= std::min(i, stride)) {
       if (!object.pointer(i - 1).is_immediate()) pending_.push_back(object.pointer(i - 1));

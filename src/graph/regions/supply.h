@@ -28,6 +28,9 @@ struct Lead {
 };
 
 struct Family {
+  static constexpr size_t kManyHabits = 12;
+  static constexpr uint64_t kAskBytes = 1024;  // That cost as much as a range by itself does.
+
   // Where a task last waited.
   struct Place {
     uint64_t serial = 0;
@@ -49,7 +52,7 @@ struct Family {
       members;  // Those that have yet to be bought whole, in the order in which it heard of them.
   std::atomic<uint64_t> read_bytes = 0;
   std::atomic<uint64_t> entered_bytes = 0;             // Of the regions whose roots have been read.
-  uint64_t earning_bytes = 0;                          // Of those that have been read, so many have earned.
+  uint64_t earning_bytes = 0;                          // Of worth_bytes(), so many have earned.
   std::array<std::atomic<uint32_t>, 1024> readings{};  // Of columns, by the low bits of the index.
   std::atomic<uint64_t> all_readings = 0;
   int64_t credit_bytes = 0;
@@ -69,7 +72,13 @@ struct Family {
   bool is_read_in_rows = false;                 // A task has waited for two columns of one.
 
   std::atomic<uint32_t>& readings_of(uint32_t column) { return readings[column % readings.size()]; }
-  [[nodiscard]] bool is_read_in_columns() const { return has_columns && !is_read_in_rows; }
+  [[nodiscard]] uint64_t worth_bytes() const { return read_bytes + all_readings * kAskBytes; }
+  // Asking for many small columns costs more than the others would.
+  [[nodiscard]] bool takes_rows() const {
+    return is_read_in_rows ||
+           (habits.size() >= kManyHabits && 2 * habits.size() * (column_bytes + kAskBytes) > mean_bytes);
+  }
+  [[nodiscard]] bool is_read_in_columns() const { return has_columns && !takes_rows(); }
 };
 
 struct Supply {
