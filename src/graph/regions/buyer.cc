@@ -31,7 +31,7 @@ constexpr size_t kRememberedTasks = 4096;
 
 // A task may want only a look at the top of each of many large regions, and it waits for their seals too.
 bool earns(const Region& region, uint32_t piece) {
-  return piece != piece::kRoot || region.is_rest || region.is_small();
+  return piece != piece::kRoot || region.is_rest || region.is_small() || region.supply.family->has_columns;
 }
 
 uint64_t serial_of(const Region* region) { return region->supply.serial; }
