@@ -193,7 +193,8 @@ void Buyer::note_place(Family& family, Family::Place place, uint64_t task) {
   const bool is_later_part = place.is_part && place.column > before.column &&
                              place.serial - before.serial <= place.column - before.column;
   // A task that reads one whole column after another also waits in the same row each time.
-  const bool has_read_column = family.readings_of(before.column) - before.readings >= kReadingsOfAColumn;
+  const bool has_read_column =
+      family.is_crossed && family.readings_of(before.column) - before.readings >= kReadingsOfAColumn;
   const bool is_same_row = (before.serial == place.serial && !has_read_column) || place.is_part;
   if (before.serial != place.serial && !is_later_part && !std::exchange(family.is_crossed, true))
     ++family.changes;
@@ -327,18 +328,23 @@ bool Buyer::buy(const Lead& lead) {
   } else if (!region->is_known()) {
     return false;
   } else if (lead.piece < region->manifest().pieces) {
+    ask_for_commons(*region);
     ask(*region, region->below(lead.piece, lead.span, credit_bytes, false), false);
   }
   return true;
+}
+
+void Buyer::ask_for_commons(Region& region) {
+  const uint32_t commons = region.manifest().commons;
+  if (commons > 0 && region.bytes_of(commons - 1) == nullptr && !region.supply.is_asked[commons - 1])
+    ask(region, region.below(commons - 1, commons, region.supply.family->credit_bytes, false), false);
 }
 
 void Buyer::ask_for_column(Region& region, uint32_t column) {
   const std::vector<PieceRange>& columns = region.manifest().columns;
   const int64_t credit_bytes = region.supply.family->credit_bytes;
   if (column >= columns.size() || columns[column].size() == 0 || credit_bytes <= 0) return;
-  if (const uint32_t commons = region.manifest().commons;
-      commons > 0 && region.bytes_of(commons - 1) == nullptr)
-    ask(region, region.below(commons - 1, commons, credit_bytes, false), false);
+  ask_for_commons(region);
   ask(region, region.below(columns[column].end - 1, columns[column].size(), credit_bytes, false), false);
 }
 

@@ -77,6 +77,8 @@ class Buyer {
   void ask_for(Region& region, uint32_t piece, uint32_t span);
   void buy_column(Family& family, uint32_t column);
   void buy_columns(Region& region, std::span<const uint32_t> columns);
+  // Its family has credit.
+  void ask_for_commons(Region& region);
   void ask_for_column(Region& region, uint32_t column);
   void buy_habits(Family& family);
   void sort_leads();

@@ -252,6 +252,10 @@ Value Decoder::take_mention(uint8_t op, const char8_t*& at, Value* place) {
         leads_.push_back({base.label.address, reference.piece, reference.span});
     }
     if (op == piece::kPiece && try_small(reference.piece, place)) return *place;
+    // It is shared, so it did not come with the span.
+    if (op == piece::kPiece && region_->bytes_of(reference.piece) == nullptr &&
+        reference.piece + piece::prefix_at(region_->bytes_of(index_)).span <= index_)
+      leads_.push_back({region_->label.address, reference.piece, reference.span});
   }
   open_.push_back({place, static_cast<uint32_t>(nodes_.size())});
   return nodes_.emplace_back(reference.make(heap_, is_lasting_)).object;

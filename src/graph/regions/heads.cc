@@ -120,26 +120,33 @@ Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
   if (const Origin origin =
           Origins::may_have(value.header()) ? tables_.regions.origins().find(value) : Origin{})
     return origin.region->is_declined ? Verdict::Lazy : Verdict::Large;
-  Verdict verdict = probe(value, least_words);
+  Looks& looks = looks_[place.family];
+  const bool is_familiar = use_ == Use::Result && looks.is_familiar();
+  Verdict verdict = probe(value, least_words, is_familiar);
+  looks.large = verdict == Verdict::Large ? looks.large + 1 : 0;
   if (verdict == Verdict::Small) return verdict;
   if (verdict == Verdict::Large && use_ == Use::Result && place.column == kNoColumn &&
       is_short_list_of_parts(value, least_words))
     return cut_list(value, place, least_words);
   const bool is_record = header.low() == 0 && !is_subtree(header, place.above);
   // The halves of a graph would be the same region twice.
-  const bool is_whole = verdict == Verdict::Large && !is_cell(value) && can_mark(value) &&
-                        (use_ == Use::Result ? is_shared_below(value) : forks(value));
+  const bool may_be_whole = verdict == Verdict::Large && !is_cell(value) && can_mark(value);
+  if (!is_familiar)
+    looks.is_whole = may_be_whole && (use_ == Use::Result ? is_shared_below(value) : forks(value));
+  const bool is_whole = may_be_whole && looks.is_whole;
   const bool is_head =
       !is_whole && header.kind() <= Kind::Function &&
       (place.depth == 0 || (place.depth < kHeadDepth && header.pointers() <= kMaxRecordFields &&
                             (is_record || verdict == Verdict::Lazy || !can_mark(value))));
   if (!is_head && verdict == Verdict::Large) {
-    size_t steps = kEstimateSteps;
+    size_t steps = is_familiar ? kEstimateSteps / 4 : kEstimateSteps;
+    if (!is_familiar || looks.is_directory)
+      looks.is_directory =
+          place.column == kNoColumn && !is_trie_node(value, place.above) && is_directory(value);
     const Origin origin =
         Origins::can_have(value)
-            ? tables_.regions.declare(
-                  value, place.family, estimate_.bytes_behind(value, steps), place.column,
-                  place.column == kNoColumn && !is_trie_node(value, place.above) && is_directory(value))
+            ? tables_.regions.declare(value, place.family, estimate_.bytes_behind(value, steps), place.column,
+                                      looks.is_directory)
             : Origin{};
     if (!origin) return Verdict::Lazy;
     origin.region->is_headless = is_whole;
@@ -185,8 +192,8 @@ Heads::Verdict Heads::cut_list(Value list, Place place, size_t least_words) {
 }
 
 // It goes on for a while beyond a long array, whose elements may be thunks.
-Heads::Verdict Heads::probe(Value value, size_t least_words) {
-  const size_t least_steps = std::max(least_words / 2, kLeastProbeSteps);
+Heads::Verdict Heads::probe(Value value, size_t least_words, bool is_familiar) {
+  const size_t least_steps = is_familiar ? 0 : std::max(least_words / 2, kLeastProbeSteps);
   size_t words = 0;
   size_t holes = 0;
   // Its seal will show whether the thunks below it are its own, or an input's.

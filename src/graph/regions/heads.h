@@ -7,7 +7,9 @@
 // name. The spine of a short list of large elements belongs to a result's head too.
 #pragma once
 
+#include <absl/container/node_hash_map.h>
 #include <cstdint>
+
 #include <vector>
 
 #include "graph/packets/size_estimate.h"
@@ -35,15 +37,29 @@ class Heads {
     uint32_t column = kNoColumn;
   };
 
+  // What the last close look at a part of a family has shown. A look misses the cache at every step, in a
+  // pause, so most parts of a family that has always been large get only a glance.
+  struct Looks {
+    uint32_t large = 0;  // In a row.
+    bool is_whole = false;
+    bool is_directory = false;
+
+    [[nodiscard]] bool is_familiar() const {
+      constexpr uint32_t kLooksPerClose = 8;
+      return large > kLooksPerClose && large % kLooksPerClose != 0;
+    }
+  };
+
   void cut_variables(Value closure, size_t least_words, int depth);
   Verdict cut(Value value, Place place, size_t least_words);
   [[nodiscard]] bool is_short_list_of_parts(Value value, size_t least_words);
   Verdict cut_list(Value list, Place place, size_t least_words);
   // It looks at about `least_words` at most.
-  Verdict probe(Value value, size_t least_words);
+  Verdict probe(Value value, size_t least_words, bool is_familiar = false);
 
   Tables& tables_;
   SizeEstimate estimate_;
+  absl::node_hash_map<uint32_t, Looks> looks_;  // By family.
   Use use_ = Use::Result;
   std::vector<Value> pending_;
 };

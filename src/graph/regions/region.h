@@ -114,7 +114,9 @@ class Region {
   [[nodiscard]] PeerId home() const { return label.address.origin; }
   [[nodiscard]] bool is_own() const { return home() == kSelf; }
   // It costs less to move than to wait for.
-  [[nodiscard]] bool is_small() const { return (is_known() ? manifest_.bytes : label.estimate_bytes) < uint64_t{64} << 10; }
+  [[nodiscard]] bool is_small() const {
+    return (is_known() ? manifest_.bytes : label.estimate_bytes) < uint64_t{64} << 10;
+  }
   [[nodiscard]] State state() const { return state_.load(std::memory_order_acquire); }
   [[nodiscard]] bool is_known() const { return state() == State::Known; }
   void set_state(State state) { state_ = state; }

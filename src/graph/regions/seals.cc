@@ -7,12 +7,15 @@ namespace lazuli::graph {
 void Seals::add(Region& region, bool is_awaited) {
   region.set_state(Region::State::Busy);
   ++counters_.regions;
-  push({{regions_.heap(), region.card}}, is_awaited);
+  push({{regions_.heap(), region.card}, is_awaited});
 }
 
-void Seals::push(Seal seal, bool is_first) {
+void Seals::push(Seal seal) {
   const std::scoped_lock lock(mutex_);
-  seals_.insert(is_first ? seals_.begin() : seals_.end(), std::move(seal));
+  const auto middle = std::ranges::partition_point(seals_, &Seal::is_awaited);
+  const auto place =
+      seal.sealer ? (seal.is_awaited ? seals_.begin() : middle) : (seal.is_awaited ? middle : seals_.end());
+  seals_.insert(place, std::move(seal));
   waiting_ = seals_.size();
 }
 
@@ -40,7 +43,7 @@ bool Seals::run_next(int& stretches) {
     regions_.heap().safe_point();
     if (has_ended) return true;
   }
-  push(std::move(seal), true);
+  push(std::move(seal));
   return false;
 }
 

@@ -29,10 +29,11 @@ class Seals {
  private:
   struct Seal {
     heap::Handle card;
+    bool is_awaited = false;
     std::unique_ptr<Sealer> sealer;  // Once it has begun.
   };
 
-  void push(Seal seal, bool is_first);
+  void push(Seal seal);
   // Returns whether there was one, and it has ended.
   bool run_next(int& stretches);
 
@@ -41,6 +42,7 @@ class Seals {
   std::atomic<size_t> waiting_ = 0;
   std::atomic<bool> has_ended_ = false;
   std::mutex mutex_;  // For the next.
+  // The awaited come first. Those that have begun end before others do, which may then mention their pieces.
   std::deque<Seal> seals_;
 };
 

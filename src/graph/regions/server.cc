@@ -27,7 +27,7 @@ std::vector<PieceRange> ranges_for(const Region& region, const Opening& opening,
   if (manifest.bytes <= kPiecesPerWhole * piece_bytes) return {{0, manifest.pieces}};
   if (region.index_of(opening.piece) >= manifest.pieces) return {};
   std::vector ranges{region.below(opening.piece, opening.span, opening.budget_bytes, opening.takes_columns)};
-  if (opening.takes_columns || opening.piece != piece::kRoot) return ranges;
+  if (opening.takes_columns && opening.piece == piece::kRoot) return ranges;
   const auto add = [&](PieceRange range) {
     if (range.size() > 0)
       ranges.push_back(region.below(range.end - 1, range.size(), opening.budget_bytes, false));
@@ -35,7 +35,8 @@ std::vector<PieceRange> ranges_for(const Region& region, const Opening& opening,
   for (const uint32_t column : opening.columns) {
     if (column < manifest.columns.size()) add(manifest.columns[column]);
   }
-  if (ranges.size() > 1) add({0, manifest.commons});
+  if (ranges.size() > 1 || (opening.piece != piece::kRoot && opening.piece >= manifest.commons))
+    add({0, manifest.commons});
   return ranges;
 }
 
