@@ -43,6 +43,7 @@ constexpr size_t kGraphListBytes = size_t{4} << 20;
 // A graph is decoded without a safe point, or a look at the memory limit.
 constexpr size_t kLimitPerGraph = 8;
 constexpr size_t kFreeSentVertices = 1024;
+constexpr size_t kSentPerNewVertex = 16;
 constexpr size_t kVerticesPerRepeat = 64;
 constexpr size_t kStretchSteps = 256;
 constexpr size_t kMaxStepBytes = (3 + kMaxFields) * piece::kMaxNumberBytes;
@@ -562,8 +563,10 @@ bool Sealer::has_many_detours() const {
 
 bool Sealer::must_decline() const {
   const size_t bytes = manifest_.bytes + ops_.size();
-  if (is_graph_ && (vertices_->heap_bytes() > heap_.limit_bytes() / kLimitPerGraph ||
-                    vertices_->sent_before() > kFreeSentVertices + vertices_->size() / 2))
+  if (is_graph_ &&
+      (vertices_->heap_bytes() > heap_.limit_bytes() / kLimitPerGraph ||
+       vertices_->sent_before() >
+           kFreeSentVertices + kSentPerNewVertex * (vertices_->size() - vertices_->sent_before())))
     return true;
   return has_cycle_ || shares_much() || has_many_detours() ||
          ways_out_.exits() + kStretchSteps > piece::kMaxExits || ops_.size() > kMaxOpsBytes ||

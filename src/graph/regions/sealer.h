@@ -11,9 +11,9 @@
 //
 // If much is shared, or there is a cycle, it begins again, and writes a graph: one piece, in which every
 // object has a number. No later region can mention a part of that. So it declines a graph that is huge, or
-// has mostly been sent before, and leaves it to packets. A list that ends in a thunk is one piece too, if its
-// elements would have pieces: a reference to one of those would keep the thunk, and the stream that it grows
-// into.
+// has nearly all been sent before, and leaves it to packets. A list that ends in a thunk is one piece too, if
+// its elements would have pieces: a reference to one of those would keep the thunk, and the stream that it
+// grows into.
 //
 // A thunk is an exit, which costs its reader a round trip. So it also declines if there are many.
 #pragma once
