@@ -169,7 +169,8 @@ Task<> Merger::merge_page(size_t replica, const Reply& page) {
   const bool is_spent = co_await copy_what_fits(replica, page, room);
   std::vector<std::string> to_tell;
   for (const Record& summary : page.records()) {
-    if (!ledger_.lacks(summary)) continue;
+    // A snapshot is soon replaced, and no answer needs it, so it leaves no gap.
+    if (!ledger_.lacks(summary) || kind_of(summary.key()) == Kind::kSnapshot) continue;
     leave_out(source, summary, room);
     if (is_about_a_run(kind_of(summary.key())) && summary.position() > source.heard.position())
       to_tell.push_back(summary.key());

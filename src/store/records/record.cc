@@ -25,6 +25,7 @@ bool is_key(std::string_view key) {
 
 Room room_needed(const Record& record) {
   const Kind kind = kind_of(record.key());
+  if (kind == Kind::kSnapshot && record.value().empty() && record.value_bytes() == 0) return Room::kLast;
   if (is_bulky(kind)) return Room::kPlenty;
   const bool frees = kind == Kind::kTombstone || kind == Kind::kUser || kind == Kind::kUpload ||
                      kind == Kind::kSerial || kind == Kind::kEpoch || kind == Kind::kPromise ||

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/known_bug.h"
-#include "unit/store/world.h"
+#include "unit/store/wiretap.h"
 
 namespace lazuli::store {
 namespace {
@@ -64,6 +64,21 @@ TEST_F(FullDisks, AResultThatOnlyOneReplicaHoldsWaits) {
   set_room({1}, SimDisk::Room::kPlenty);
   EXPECT_EQ(world.finish(job), Toy().output());
   EXPECT_EQ(world.log.starts[job], 1);
+}
+
+TEST_F(FullDisks, SnapshotsNeitherHoldUpAMergeNorStay) {
+  const Hash job = world.submit({.run_ms = 20000});
+  world.network.run_for(1s);
+  const std::string key = key_of(Kind::kSnapshot, job, Hash().view());
+  plant(world, make_record(key, 1, "older"));
+  set_room({2}, SimDisk::Room::kLast);
+  plant(world, make_record(key, 2, "newer"));
+  restart(2);
+  EXPECT_EQ(world.store.disk(2).table().summary(key).value().rank(), 1);
+  EXPECT_TRUE(world.store.replica(2).merged());
+  world.wait(job);
+  world.network.run_for(20s);
+  EXPECT_EQ(world.store.disk(2).table().summary(key).value().value_bytes(), 0);
 }
 
 TEST_F(FullDisks, SuchAJobRunsAgainIfThatReplicaAndItsRootGoDown) {
