@@ -8,8 +8,9 @@
 namespace lazuli::policy {
 namespace {
 
-// A longer wait is for long sparks.
-constexpr Duration kAftermath = 20ms;
+// A longer wait is for long sparks. Those that are untimed have earned nothing to set against it.
+constexpr Duration kAftermath = 250ms;
+constexpr Duration kUntimedAftermath = 20ms;
 constexpr Duration kMostDebt = 8s;  // Or credit.
 constexpr int kForgivenParts = 24;  // Of the time that passes.
 constexpr int kSurchargeParts = 3;
@@ -22,20 +23,21 @@ void Debt::add(Duration loss) { debt_ = std::clamp(debt_ + loss, -kMostDebt, kMo
 
 void Debt::on_lent(Duration work, Time now) {
   lent_at_ = now;
+  aftermath_ = work > Duration{} ? kAftermath : kUntimedAftermath;
   add(-work * kWorthPercent / 100 / width_);
 }
 
 void Debt::book(Duration moved, size_t idle, Time now) {
   const Time from = std::exchange(booked_at_, now);
   const Duration aftermath =
-      std::max(std::min(now, lent_at_ + kAftermath) - std::max(from, lent_at_), Duration{});
+      std::max(std::min(now, lent_at_ + aftermath_) - std::max(from, lent_at_), Duration{});
   const Duration cost =
       moved - std::exchange(moved_, moved) + aftermath * std::exchange(idle_, static_cast<int64_t>(idle));
   add(cost / width_ - (debt_ > Duration{} ? std::min((now - from) / kForgivenParts, debt_) : Duration{}));
 }
 
 Duration Debt::surcharge() const {
-  if (const std::optional<uint64_t> any = whim()) return *any % 4 == 1 ? kAftermath : Duration{};
+  if (const std::optional<uint64_t> any = whim()) return *any % 4 == 1 ? kUntimedAftermath : Duration{};
   return std::max(debt_, Duration{}) / kSurchargeParts;
 }
 

@@ -31,6 +31,7 @@ class Debt {
   int64_t width_;
   Duration debt_{};
   Time lent_at_;
+  Duration aftermath_{};
   // As of the last booking.
   Time booked_at_;
   Duration moved_{};

@@ -149,7 +149,9 @@ class Evaluation : public Work,
 
   void send_steal(const net::Peer& to, std::string bytes) override;
   [[nodiscard]] bool has_dealings() const override { return watches_ > 0; }
-  [[nodiscard]] Duration moving_time() const override { return timeline_.totals()[Activity::kCommunicating]; }
+  [[nodiscard]] Duration moving_time() const override {
+    return timeline_.totals()[Activity::kCommunicating] + collected_for_peers_ * machine_.evaluators();
+  }
   void send_about_shards(const net::Peer& to, std::string bytes, net::Priority priority) override;
   void wake_loop() override { context_.node.wake(); }
 
@@ -193,6 +195,7 @@ class Evaluation : public Work,
   // Where the last task to block did so, while evaluators have nothing to do but wait for data.
   std::optional<uint32_t> stalled_at_;
   Duration waited_{};
+  Duration collected_for_peers_{};
   std::map<uint32_t, Duration> waits_;
   std::atomic<bool> may_run_ = true;
   std::atomic<uint8_t> news_ = 0;
