@@ -17,18 +17,18 @@ constexpr size_t kUnknownBytes = kLargePacketBytes;
 
 }  // namespace
 
-PeerId Placement::place(Value spark, Value sibling, PeerId sender, bool is_reluctant) {
+PeerId Placement::place(Value spark, Value sibling, PeerId sender, size_t least_bytes) {
   if (tables_.placeholders.size() == 0) return kNoPeer;
   const Entry own = tables_.directory.find(spark);
   is_borrowed_ = own != kNoEntry && tables_.directory.has(own, Flag::Shared);
   sender_ = sender;
-  is_reluctant_ = is_reluctant;
+  is_reluctant_ = least_bytes > 0;
   code_ = tables_.code.of(spark.header()).number;
   is_link_ = false;
   shares_.clear();
   pending_.clear();
   next_pending_ = 0;
-  size_t here_bytes = is_reluctant ? kUnknownBytes / 4 : 0;
+  size_t here_bytes = least_bytes;
   for (const Value input : inputs_.of(spark, sibling)) {
     if (input.is_evaluated()) {
       pending_.push_back(input);

@@ -17,6 +17,9 @@ constexpr int kSurchargeParts = 3;
 // Copies also cost their decoding and their collection, which nothing measures.
 constexpr int kWorthPercent = 70;
 
+constexpr Duration kFetchingPerByte = 40ns;
+constexpr size_t kLeastShardBytes = size_t{8} << 10;
+
 }  // namespace
 
 void Debt::add(Duration loss) { debt_ = std::clamp(debt_ + loss, -kMostDebt, kMostDebt); }
@@ -39,6 +42,12 @@ void Debt::book(Duration moved, size_t idle, Time now) {
 Duration Debt::surcharge() const {
   if (const std::optional<uint64_t> any = whim()) return *any % 4 == 1 ? kUntimedAftermath : Duration{};
   return std::max(debt_, Duration{}) / kSurchargeParts;
+}
+
+// The shards of a list may be more than the root can hold.
+size_t Debt::least_drawing_bytes(Duration each, bool is_in_list) const {
+  const Duration price = surcharge();
+  return price <= each ? 0 : std::max<size_t>(kLeastShardBytes, is_in_list ? 0 : price / kFetchingPerByte);
 }
 
 }  // namespace lazuli::policy

@@ -24,6 +24,8 @@ class Debt {
   void book(Duration moved, size_t idle, Time now);
   // To add to the time that a loan takes.
   [[nodiscard]] Duration surcharge() const;
+  // The least input that should draw a spark, which takes `each`, to another node. 0 stands for any.
+  [[nodiscard]] size_t least_drawing_bytes(Duration each, bool is_in_list) const;
 
  private:
   void add(Duration loss);

@@ -41,6 +41,11 @@ Duration Sparing::delay() const { return round_trip_ + kHandling; }
 
 Duration Sparing::batch_time() const { return std::max(kLeastBatchTime, kBatchRoundTrips * round_trip_); }
 
+size_t Sparing::least_drawing_bytes(uint32_t code) const {
+  return debt_.least_drawing_bytes(scheduler_.grains().mean_at_any_depth(code).value_or(Duration::max()),
+                                   scheduler_.ballast().is_listed(code));
+}
+
 Appetite Sparing::appetite(Time now) {
   const Scheduler::Load load = scheduler_.load();
   const size_t width = scheduler_.evaluators();
@@ -156,9 +161,10 @@ bool Sparing::suits(const Group& group, const Appetite& appetite, Time now) {
       break;
   }
   // A mean says little of one spark. Its own wait says how long its siblings are taking.
-  const Duration waited = group.is_borrowed() ? Duration{} : (now - group.made_at()) / kWaitParts;
-  return !each ||
-         is_worth_lending(group, std::max(*each, waited / static_cast<int64_t>(group.size() + group.gone())));
+  const Duration waited =
+      group.is_borrowed() ? Duration{} : std::max(now - group.made_at(), Duration{}) / kWaitParts;
+  if (!each) return kWaitParts * kWaitParts * waited >= debt_.surcharge() || group.is_borrowed();
+  return is_worth_lending(group, std::max(*each, waited / static_cast<int64_t>(group.size() + group.gone())));
 }
 
 const SparkQueue::Group* Sparing::find_spare(const Appetite& appetite, Time now) {

@@ -53,6 +53,7 @@ class Sparing {
   // With what a message costs its two ends.
   [[nodiscard]] Duration delay() const;
   policy::Debt& debt() { return debt_; }
+  [[nodiscard]] size_t least_drawing_bytes(uint32_t code) const;
   void on_sleepers_woken(Time now) { sleepers_woke_at_ = now; }
 
   Appetite appetite(Time now);

@@ -81,11 +81,8 @@ class Stealing {
   void push(const net::Peer& to, const Batch& batch, Time now) {
     grant(to, batch, Occasion::kPlacement, now);
   }
-  // Whether a spark with this code is so short that only a large input should draw it.
-  bool is_reluctant(uint32_t code) {
-    return sparing_.debt().surcharge() >
-           scheduler_.grains().mean_at_any_depth(code).value_or(Duration::max());
-  }
+  // The least input that should draw a spark with this code to another node.
+  size_t least_drawing_bytes(uint32_t code) { return sparing_.least_drawing_bytes(code); }
   bool has_spare(Time now) { return sparing_.has_spare(now); }
   [[nodiscard]] bool has_waiters() const { return !waiters_.empty(); }
   // Grants what it can of the requests that stand here.

@@ -38,6 +38,14 @@ TEST_F(DebtTest, AWaitForALongSparkCostsLittle) {
   EXPECT_LT(debt_.surcharge(), 10ms);
 }
 
+TEST_F(DebtTest, ShortSparksThenFollowOnlyShardsAndLargeInputs) {
+  EXPECT_EQ(debt_.least_drawing_bytes(1ms, false), 0);
+  lend(0ms, 1s, 0ms);
+  EXPECT_EQ(debt_.least_drawing_bytes(1s, false), 0);
+  EXPECT_EQ(debt_.least_drawing_bytes(1ms, true), 8192);
+  EXPECT_GT(debt_.least_drawing_bytes(1ms, false), 1'000'000);
+}
+
 TEST_F(DebtTest, AnyDebtIsRepaidByALongListOrForgiven) {
   lend(0ms, 1h, 0ms);
   lend(1min, 0ms, 0ms);
