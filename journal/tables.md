@@ -83,22 +83,4 @@ The first column also logged its collections. So there is no one cause. A level 
 | The same on an overloaded machine, for `visited` | 4.0 to 5.4 s | 5.4 to 6.3 s | |
 | No huge pages | 2.9 to 4.2 s | 3.5 to 3.7 s | No |
 
-## What is missed
-
-docs/tables.md has the figures, which were taken while nodes and workers kept 16 MB of freed buffers, and before workers kept the pages of their mail.
-A node now takes its faults again, which were 180,000 of the 612,000. Eight nodes take 2.3 times MPI's time, and are 3.0 times one. Before the changes above, and a fix to
-the interval of snapshots, single runs gave 3.7 and 2.4. The aim leaves 13 core-seconds, and evaluating and passing letters take about that with no waiting at all. So both the work and the barriers must shrink.
-
-The workers hold 53 bytes a state for 8 of data and 8 of spares. At the end, a collection finds 74 MB alive on the maker and up to 112 on other nodes, for 37 of states. My guess is that the recipes
-of the targets hold the outboxes, and so every level. With one of eight nodes killed after 1.1 s, three runs took 0.8 to 1.1 times the clean run before them. The machine was crowded, so that needs repeating.
-
-## What to do next
-
-1. Spill blocks to disk. They are immutable and bounded, so only `Far` and `Leaf` need to know. The node must open the file, and blocks need checksums.
-2. Copy letters less. One is copied about ten times between the draft and the target's block. Build it in the buffer that is sent, and keep the one that arrives. Let the node use its buffers again.
-3. Remove a level's second barrier: let an owner begin to expand its new states as a guess, once the last level was demanded at once.
-4. Find what keeps old levels alive. Blocks also take whole chunks of 256 kB, which wastes about a quarter.
-5. Let a node that has run out of shards take sources that another has not begun, with their plan. `heavy` is at the edge of its aim, and nodes of unequal speed need it too.
-6. After a death, post spares again for the shards whose partner has gone.
-7. A small table whose `regroup` explodes has its pieces fetched in whole blocks, 4.5 times over on eight nodes. Post them.
-8. Beyond 64 nodes, send loans and plans along the job's tree. Nothing over eight real nodes has been run.
+[Tables at scale](tables-at-scale.md) goes on from here, and says what to do next.

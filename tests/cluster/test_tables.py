@@ -6,6 +6,7 @@ import signal
 
 import pytest
 from harness import REPOSITORY, wait_for
+from known_bugs import known_bug
 
 BENCH = REPOSITORY / "bench/tables"
 ENTRIES = {entry["name"]: entry for entry in json.loads((BENCH / "manifest.json").read_text())}
@@ -125,3 +126,11 @@ main = print [a ! 1000000 | a <- keys (fromList [(listArray (1, 1000000) [1 ..] 
 def test_a_search_of_several_times_the_nodes_memory_goes_to_their_disks(make_cluster):
     stats = run(make_cluster(2, "--threads=2", "--node-memory=32M", "--node-disk=512M"), "puzzle", "medium")
     assert (stats["later_runs"], stats["disk_bytes_written"] > 32 << 20) == (0, True)
+
+
+@known_bug("recipes keep the maker's shards of every round", sometimes=True)
+def test_old_rounds_are_released(make_cluster):
+    cluster = make_cluster(2, "--threads=1")
+    job = cluster.submit(BENCH / "regroup/Main.hs", "--", "even", 200_000, 40)
+    cluster.ok("result", "--wait", job)
+    assert cluster.status(job)["stats"]["max_node_live_bytes"] < 40e6
