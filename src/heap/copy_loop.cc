@@ -8,6 +8,7 @@
 // structures are not interleaved there. A lone thread gains nothing by them.
 #include <algorithm>
 
+#include "base/switch.h"
 #include "code/abi.h"
 #include "heap/collection.h"
 #include "heap/collector.h"
@@ -16,6 +17,7 @@
 namespace lazuli::heap {
 namespace {
 
+Switch lone_lists("lone-lists", true);
 constexpr Kinds kPlainKinds = kinds(Kind::Constructor, Kind::Function, Kind::Thunk);
 constexpr size_t kCondemnedYoungBytes = 2 * Spaces::kPartBytes;
 constexpr size_t kLanePieceWords = 1023;  // A chunk holds 32.
@@ -254,7 +256,9 @@ template <bool kMajor, bool kShared>
 }
 
 void Collector::keep_pending() {
-  if (collection_.is_shared()) return major_ ? run_loop<true, true>() : run_loop<false, true>();
+  const bool is_last_list = lone_lists && pending_ - bottom_ <= kFewLanes && collection_.crew().is_alone();
+  if (collection_.is_shared() && !is_last_list)
+    return major_ ? run_loop<true, true>() : run_loop<false, true>();
   major_ ? run_loop<true, false>() : run_loop<false, false>();
 }
 

@@ -13,19 +13,26 @@ void Crew::help(size_t self) {
 }
 
 void Crew::run_round(size_t self) {
-  unfinished_ += parts_.size();
+  unfinished_ += parts_.size() - 1;
   ++round_;
   signal_.notify();
   try_part(self, self);
   for (const Part& part : parts_) __builtin_prefetch(&part);
   for (size_t part = 0; part < parts_.size(); ++part) try_part(self, part);
-  finish(self);
+  await_all(self);
 }
 
 void Crew::finish(size_t self) {
+  if (is_alone()) return;
+  --unfinished_;
+  await_all(self);
+}
+
+void Crew::await_all(size_t self) {
   while (unfinished_ != 0) {
     if (!try_offer(self)) done_.await([&] { return unfinished_ == 0 || offered_ != 0; });
   }
+  unfinished_ = 1;
 }
 
 bool Crew::try_part(size_t self, size_t part) {

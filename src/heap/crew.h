@@ -48,6 +48,8 @@ class Crew {
   }
   // Fails if the last one is still open.
   bool offer(size_t self, std::span<Value* const> slots);
+  // For a thread that is working: whether no other is, nor can begin before its next offer.
+  [[nodiscard]] bool is_alone() const { return unfinished_ == 1; }
   void wake_a_helper() { signal_.notify(1); }
 
  private:
@@ -64,6 +66,7 @@ class Crew {
   bool try_part(size_t self, size_t part);
   bool try_offer(size_t self);
   void note_done();
+  void await_all(size_t self);
 
   Work& work_;
   Signal& signal_;
@@ -71,7 +74,8 @@ class Crew {
   std::vector<Offer> offers_;
   alignas(kCacheLineBytes) std::atomic<uint64_t> round_ = 0;
   std::atomic<uint64_t> offered_ = 0;  // A bit for each open offer.
-  alignas(kCacheLineBytes) std::atomic<size_t> unfinished_ = 0;
+  // Parts and offers, and the leader's own work between them.
+  alignas(kCacheLineBytes) std::atomic<size_t> unfinished_ = 1;
   Signal done_{Signal::Waiter::Leader};
 };
 
