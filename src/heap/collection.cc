@@ -24,7 +24,6 @@ Collection::Result Collection::run(const Plan& plan, std::span<Roots* const> roo
   roots_ = roots;
   leader_ = this_evaluator();
   is_shared_ = plan.has_helpers && !is_solitary();
-  stocks_pages_ = is_shared_ && spaces_.old.is_running_out();
   chances_ = 0;
   ++number_;
   spaces_.side ^= 1;
@@ -63,6 +62,7 @@ Collection::Result Collection::run(const Plan& plan, std::span<Roots* const> roo
         result.tally.root_words <= std::max(kFewRootWords, result.tally.allocated_words / kAllocatedPerRoot);
   }
   if (wants_help()) wants_help_ = false;
+  if (!is_shared_ && spaces_.old.stock().is_low() && recruiter_) recruiter_();
   return result;
 }
 
@@ -124,7 +124,6 @@ void Collection::do_part(size_t self, size_t part) {
 void Collection::trace_part(Collector& collector, size_t part) {
   Allocator& allocator = spaces_.allocators[part];
   const uint64_t copied_before = collector.tally_.copied_words();
-  if (stocks_pages_ && part == collector.evaluator_) spaces_.old.stock_page();
   collector.tally_.allocated_words += spaces_.empty_nursery(part);
   collector.trace_allocations(allocator);
   for (Roots* one : roots_) one->trace_part(collector, part);

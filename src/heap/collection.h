@@ -93,7 +93,6 @@ class Collection : private Crew::Work {
   const PartStep* dependents_step_ = nullptr;
   bool may_linger_ = true;
   bool is_shared_ = false;
-  bool stocks_pages_ = false;
   Crew crew_;
   alignas(kCacheLineBytes) std::atomic<bool> wants_help_ = false;
   alignas(kCacheLineBytes) size_t chances_ = 0;  // That the leader has had to share.

@@ -10,9 +10,9 @@ namespace lazuli::heap {
 
 Heap::Heap(const Options& options)
     : options_(options),
-      spaces_(options.evaluators, options.limit_bytes),
+      spaces_(options.evaluators, options.is_timed ? options.evaluators : 1, options.limit_bytes),
       collection_(spaces_, parked_),
-      world_(options.evaluators, collection_.crew(), parked_),
+      world_(options.evaluators, collection_.crew(), spaces_.old.stock(), parked_),
       pacing_(options.nursery_bytes, options.limit_bytes, options.evaluators),
       roots_{&handles_} {
   LAZULI_CHECK(options.evaluators <= kMaxEvaluators);
@@ -85,6 +85,7 @@ void Heap::collect_showing(const Witness& witness) {
 }
 
 void Heap::run_collection(const Collection::Plan& plan, Time start) noexcept {
+  constexpr size_t kLimitPerSlack = 32;
   const size_t old_before = old_bytes();
   const Time stopped_at = now();
   const Collection::Result result = collection_.run(plan, roots_);
@@ -102,7 +103,8 @@ void Heap::run_collection(const Collection::Plan& plan, Time start) noexcept {
     if (pacing_.is_near_limit()) {
       spaces_.give_back_slack();
     } else {
-      spaces_.old.trim(pacing_.spare_bytes() + (plan.has_helpers ? spaces_.old.stock_bytes() : 0));
+      spaces_.old.trim(pacing_.spare_bytes() +
+                       std::min(evaluators() * kHugePageBytes, limit_bytes() / kLimitPerSlack));
     }
   } else {
     ++statistics_.minor_collections;

@@ -111,16 +111,6 @@ class Heap {
   void expect_growth(size_t bytes) { pacing_.expect_growth(bytes); }
   [[nodiscard]] size_t lasting_bytes() const { return pacing_.lasting_bytes(); }  // Since the last major one.
 
-  // The caller is about to make so many bytes old. New pages can take longer to clear than to fill, so idle
-  // evaluators should call stock_page() while wants_pages(). Those two need no Access.
-  void expect_old(size_t bytes) { spaces_.old.want(bytes); }
-  [[nodiscard]] bool wants_pages() const { return spaces_.old.is_wanting(); }
-  void stock_page() {
-    const Words page = spaces_.old.touch_wanted_page();
-    const Access access(*this);
-    spaces_.old.add_wanted_page(page);
-  }
-
   // Stores into an object that may be older than the last collection.
   void write(Value& slot, Value value) {
     slot = value;
@@ -159,13 +149,15 @@ class Heap {
   void set_interrupter(std::function<void(size_t evaluator)> interrupter) {
     world_.set_interrupter(std::move(interrupter));
   }
-  // Called during a large collection, to have idle evaluators call help().
+  // Called during a large collection, or while the heap grows, to wake idle evaluators.
   void set_recruiter(std::function<void()> recruiter) { collection_.set_recruiter(std::move(recruiter)); }
   [[nodiscard]] bool wants_help() const { return collection_.wants_help(); }
   // Takes part in the collection that is under way, if any. It needs no Access.
   void help() {
     if (wants_help()) const Access access(*this);
   }
+  // An idle evaluator should touch its pages.
+  Stock& stock() { return spaces_.old.stock(); }
 
   struct Substitution {
     Value object;  // Evaluated, with a pointer at least.

@@ -9,17 +9,17 @@ namespace lazuli::heap {
 namespace {
 
 constexpr size_t kDenseWords = kChunkWords / 10 * 7;
-constexpr size_t kLimitPerStock = 32;
+constexpr size_t kLimitPerSpares = 32;
+constexpr size_t kOwnedPerStock = 2;
 
 }  // namespace
 
 // A small job should not pay for clearing huge pages.
-OldSpace::OldSpace(size_t evaluators, size_t most_bytes)
-    : evaluators_(evaluators),
-      small_pages_words_((2 + evaluators / 4) * kHugePageWords),
+OldSpace::OldSpace(size_t evaluators, size_t threads, size_t most_bytes)
+    : small_pages_words_((2 + evaluators / 4) * kHugePageWords),
       most_bytes_(most_bytes),
-      stock_bytes_(evaluators * kHugePageBytes <= most_bytes / kLimitPerStock ? evaluators * kHugePageBytes
-                                                                              : 0) {}
+      has_room_for_spares_(evaluators * kHugePageBytes <= most_bytes / kLimitPerSpares),
+      stock_(threads, most_bytes) {}
 
 OldSpace::~OldSpace() {
   for (const auto [begin, end] : owned_.all()) arena_.give_back({begin, end});
@@ -40,9 +40,13 @@ Words OldSpace::take(size_t words, Words* spare) {
   if (fresh.empty()) {
     const size_t whole = round_up(words, kHugePageWords);
     const bool is_small = owned_.words() + whole <= small_pages_words_;
-    fresh = arena_.take(whole, is_small ? Arena::Pages::Small : Arena::Pages::Huge);
+    const Stock::Page page =
+        is_small || whole > kHugePageWords
+            ? Stock::Page{arena_.take(whole, is_small ? Arena::Pages::Small : Arena::Pages::Huge)}
+            : stock_.take(is_tight_ ? 0 : owned_.words() / kOwnedPerStock);
+    fresh = page.words;
     owned_.add(fresh);
-    if (is_small || stock_bytes_ == 0 || is_tight_) spare = nullptr;
+    if (is_small || page.is_touched || !has_room_for_spares_ || is_tight_) spare = nullptr;
   }
   spare != nullptr ? * spare = fresh.subspan(words) : free_.add(fresh.subspan(words));
   return fresh.first(words);
@@ -81,44 +85,9 @@ void OldSpace::take_back_spare(Buffer& buffer) {
   if (!buffer.spare.empty()) free_.add(std::exchange(buffer.spare, {}));
 }
 
-bool OldSpace::is_running_out() const {
-  return stock_bytes_ > 0 && !is_tight_ && owned_.words() >= small_pages_words_ &&
-         free_.words() < evaluators_ * kChunkWords / 2;
-}
-
-void OldSpace::stock_page() {
-  const Words page = arena_.take(kHugePageWords, Arena::Pages::Huge);
-  page[0] = 0;
-  const std::scoped_lock lock(mutex_);
-  owned_.add(page);
-  free_.add(page);
-}
-
-void OldSpace::want(size_t bytes) {
-  const std::scoped_lock lock(mutex_);
-  const size_t words = bytes / kWordBytes;
-  wanted_pages_ = (words - std::min(words, free_.words() + touched_pages_ * kHugePageWords)) / kHugePageWords;
-}
-
-Words OldSpace::touch_wanted_page() {
-  constexpr size_t kSmallPageWords = 4096 / kWordBytes;
-  std::unique_lock lock(mutex_);
-  if (wanted_pages_ == 0) return {};
-  --wanted_pages_;
-  const Words page = arena_.take(kHugePageWords, Arena::Pages::Huge);
-  ++touched_pages_;
-  lock.unlock();
-  // The system need not give a huge page.
-  for (size_t word = 0; word < kHugePageWords; word += kSmallPageWords) page[word] = 0;
-  return page;
-}
-
-void OldSpace::add_wanted_page(Words page) {
-  if (page.empty()) return;
-  const std::scoped_lock lock(mutex_);
-  --touched_pages_;
-  owned_.add(page);
-  free_.add(page);
+void OldSpace::set_tight(bool is_tight) {
+  is_tight_ = is_tight;
+  if (is_tight) stock_.give_back();
 }
 
 void OldSpace::condemn(InPlace in_place) {
@@ -169,6 +138,7 @@ size_t OldSpace::sweep(size_t live_bytes) {
 // From the top, since chunks are taken from the bottom.
 void OldSpace::trim(size_t kept_bytes) {
   if (free_.words() * kWordBytes <= kept_bytes) return;
+  stock_.give_back();
   size_t excess_pages = (free_.words() - kept_bytes / kWordBytes) / kHugePageWords;
   std::vector<Words> unwanted;
   for (const auto [begin, end] : std::views::reverse(free_.all())) {

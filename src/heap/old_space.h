@@ -14,6 +14,7 @@
 
 #include "heap/arena.h"
 #include "heap/ranges.h"
+#include "heap/stock.h"
 
 namespace lazuli::heap {
 
@@ -33,7 +34,7 @@ class OldSpace {
     Words spare;  // The rest of a new huge page, since threads that touched it together would each clear it.
   };
 
-  OldSpace(size_t evaluators, size_t most_bytes);
+  OldSpace(size_t evaluators, size_t threads, size_t most_bytes);
   OldSpace(const OldSpace&) = delete;
   OldSpace& operator=(const OldSpace&) = delete;
   ~OldSpace();
@@ -45,21 +46,10 @@ class OldSpace {
   // Gives it a new chunk.
   void refill(Buffer& buffer);
 
-  // A thread that touches a new page holds up the whole collection while the kernel clears it. So when free
-  // chunks are few, all the threads touch one at the same time.
-  [[nodiscard]] bool is_running_out() const;
-  void stock_page();
-  [[nodiscard]] size_t stock_bytes() const { return stock_bytes_; }
+  Stock& stock() { return stock_; }
   // While memory is tight, no page is stocked and no buffer gets a spare. Both only during a collection.
-  void set_tight(bool is_tight) { is_tight_ = is_tight; }
+  void set_tight(bool is_tight);
   void take_back_spare(Buffer& buffer);
-
-  // Likewise for one thread that will fill so many bytes, while others touch the pages. Only the touching may
-  // go on during a collection. It gives no page if none is wanted any more.
-  void want(size_t bytes);
-  [[nodiscard]] bool is_wanting() const { return wanted_pages_.load(std::memory_order_relaxed) > 0; }
-  Words touch_wanted_page();
-  void add_wanted_page(Words page);
 
   // Of objects, live or not. The callers of allocate() count theirs.
   [[nodiscard]] size_t bytes() const { return bytes_.load(std::memory_order_relaxed); }
@@ -99,10 +89,9 @@ class OldSpace {
 
   Arena& arena_ = Arena::instance();
   const Arena::Tables tables_ = arena_.tables();
-  const size_t evaluators_;
   const size_t small_pages_words_;
   const size_t most_bytes_;
-  const size_t stock_bytes_;  // A huge page for each evaluator, or none under a small limit.
+  const bool has_room_for_spares_;
   bool is_tight_ = false;
   std::mutex mutex_;
   Ranges owned_;
@@ -111,8 +100,7 @@ class OldSpace {
   std::vector<Run> runs_;
   std::vector<Run> condemned_;
   std::atomic<size_t> bytes_ = 0;
-  std::atomic<size_t> wanted_pages_ = 0;
-  size_t touched_pages_ = 0;  // And not yet added.
+  Stock stock_;
 };
 
 }  // namespace lazuli::heap

@@ -21,11 +21,11 @@ constexpr uint64_t kBusyWords = (uint64_t{64} << 20) / kWordBytes;
 
 }  // namespace
 
-Spaces::Spaces(size_t evaluators, size_t limit_bytes)
+Spaces::Spaces(size_t evaluators, size_t threads, size_t limit_bytes)
     : young(kYoungBytes, kYoungBytes),
       stride_words(std::min(kMaxStrideWords, (kPartWords / evaluators - kColdWords) & ~(kHugePageWords - 1))),
       allocators(evaluators),
-      old(evaluators, limit_bytes) {
+      old(evaluators, threads, limit_bytes) {
   for (size_t i = 0; i < evaluators; ++i) {
     allocators[i].top = allocators[i].nursery = nurseries() + i * kColdWords;
     allocators[i].room_words = kColdWords - kSlackWords;

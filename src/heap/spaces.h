@@ -36,7 +36,7 @@ struct Spaces {
   static constexpr size_t kPartBytes = size_t{4} << 30;
   static constexpr size_t kPartWords = kPartBytes / kWordBytes;
 
-  Spaces(size_t evaluators, size_t limit_bytes);
+  Spaces(size_t evaluators, size_t threads, size_t limit_bytes);
 
   [[nodiscard]] uint64_t* nurseries() const { return young.begin() + kPartWords; }
   [[nodiscard]] uint64_t* survivors(size_t which) const { return young.begin() + 2 * which * kPartWords; }

@@ -19,14 +19,22 @@ void World::leave(size_t self) {
 }
 
 void World::park(size_t self) noexcept {
+  constexpr int kMostPagesAfterStop = 8;  // Its task waits meanwhile.
   Seat& seat = seats_[self];
   while (is_awaited(self)) {
     seat.state = State::Parked;
     arrival_.notify();
+    // It touches no page before it has done its own part.
+    resumption_.await([&] { return !is_stopped_ || crew_.has_work(self); });
     while (is_stopped_) {
-      crew_.help(self);
-      resumption_.await([&] { return !is_stopped_ || crew_.has_work(self); });
+      if (crew_.has_work(self)) {
+        crew_.help(self);
+      } else {
+        stock_.touch();
+      }
+      resumption_.await([&] { return !is_stopped_ || crew_.has_work(self) || stock_.wants_touch(); });
     }
+    for (int pages = 0; pages < kMostPagesAfterStop && stock_.is_low() && stock_.touch(); ++pages) continue;
     seat.state = State::Running;
   }
 }

@@ -15,6 +15,7 @@
 
 #include "heap/crew.h"
 #include "heap/signal.h"
+#include "heap/stock.h"
 
 namespace lazuli::heap {
 
@@ -30,9 +31,9 @@ inline void set_this_evaluator(size_t evaluator) { internal::evaluator = evaluat
 
 class World {
  public:
-  // Parked evaluators wait on `signal`, and help `crew`.
-  World(size_t evaluators, Crew& crew, Signal& signal)
-      : seats_(evaluators), crew_(crew), resumption_(signal) {}
+  // Parked evaluators wait on `signal`, help `crew`, and touch the pages of `stock`.
+  World(size_t evaluators, Crew& crew, Stock& stock, Signal& signal)
+      : seats_(evaluators), crew_(crew), stock_(stock), resumption_(signal) {}
 
   void set_interrupter(std::function<void(size_t)> interrupter) { interrupter_ = std::move(interrupter); }
 
@@ -61,6 +62,7 @@ class World {
 
   std::vector<Seat> seats_;
   Crew& crew_;
+  Stock& stock_;
   Signal& resumption_;
   std::function<void(size_t)> interrupter_;
   alignas(kCacheLineBytes) std::atomic<bool> is_stopped_ = false;
