@@ -10,10 +10,10 @@ namespace lazuli::heap {
 
 Heap::Heap(const Options& options)
     : options_(options),
-      spaces_(options.evaluators, options.is_timed ? options.evaluators : 1, options.limit_bytes),
+      spaces_(options.evaluators, options.threads(), options.limit_bytes),
       collection_(spaces_, parked_),
       world_(options.evaluators, collection_.crew(), spaces_.old.stock(), parked_),
-      pacing_(options.nursery_bytes, options.limit_bytes, options.evaluators),
+      pacing_(options.nursery_bytes, options.limit_bytes, options.evaluators, options.threads()),
       roots_{&handles_} {
   LAZULI_CHECK(options.evaluators <= kMaxEvaluators);
   spaces_.nursery_words = pacing_.nursery_bytes() / kWordBytes;

@@ -34,6 +34,8 @@ struct Options {
   size_t limit_bytes = size_t{64} << 30;  // The owner enforces it.
   size_t evaluators = 1;
   bool is_timed = true;  // Otherwise its times are reckoned from bytes, so that a simulation repeats.
+
+  [[nodiscard]] size_t threads() const { return is_timed ? evaluators : 1; }
 };
 
 struct Statistics {

@@ -24,10 +24,11 @@ size_t times(double factor, size_t bytes) { return static_cast<size_t>(factor * 
 
 }  // namespace
 
-Pacing::Pacing(size_t nursery_bytes, size_t limit_bytes, size_t evaluators)
+Pacing::Pacing(size_t nursery_bytes, size_t limit_bytes, size_t evaluators, size_t threads)
     : is_nursery_fixed_(nursery_bytes != 0),
       limit_bytes_(limit_bytes),
       evaluators_(evaluators),
+      threads_(threads),
       nursery_bytes_(is_nursery_fixed_ ? std::min(nursery_bytes, kMaxNurseryBytes) : kMinNurseryBytes),
       lone_bytes_(kMinNurseryBytes),
       most_shared_bytes_(std::clamp(std::bit_floor(limit_bytes / kLimitPerNurseries / evaluators),
@@ -109,12 +110,33 @@ void Pacing::plan_next_major(const Collection::Result& result, size_t old_before
 
   const size_t cost_bytes = std::min({live_bytes + root_bytes_, nursery_bytes_, kMinNurseryBytes});
   const size_t least = std::max(live_bytes / 8, times(1 + (busy_ - 1) / 4, kMinGrowthNurseries * cost_bytes));
-  const size_t wanted = std::max(live_bytes / 2, less(times(kGrowth, live_bytes), result.hole_bytes));
+  const size_t wanted =
+      std::max({live_bytes / 2, less(times(kGrowth, live_bytes), result.hole_bytes), earn_room()});
   const size_t growth = std::max(least, std::min(wanted, less(limit_bytes_, live_bytes)));
   threshold_bytes_ = live_bytes + growth;
   // New pages must be cleared, which can take as long as the copying.
+  // The live data of a search in rounds goes up and down, so a past need is forgotten slowly.
+  const size_t needed_bytes =
+      threshold_bytes_ + std::min(tally.promoted_words * kWordBytes, limit_bytes_ / 16);
+  const size_t peak_bytes = old_before_bytes + tally.promoted_words * kWordBytes;
+  recent_peak_bytes_ =
+      std::min(limit_bytes_ / 2, std::max(peak_bytes, times(1 - kSmoothing, recent_peak_bytes_)));
   spare_bytes_ =
-      std::max(kMinSpareBytes, growth + std::min(tally.promoted_words * kWordBytes, limit_bytes_ / 16));
+      std::max(kMinSpareBytes, std::max(needed_bytes, threads_ > 1 ? recent_peak_bytes_ : 0) - live_bytes);
+}
+
+// A search in rounds has a heap of moderate size traced hundreds of times, whereas more pages are paid for
+// once. So the room between major collections grows with all that they have traced, while memory is
+// plentiful.
+size_t Pacing::earn_room() {
+  constexpr size_t kTracedPerRoom = 2;
+  constexpr double kRoomPerLive = 12;
+  constexpr size_t kRoomPerHelperBytes = 128 * kMiB;
+  constexpr size_t kLimitPerHeap = 8;
+  traced_bytes_ += live_bytes_;
+  mean_live_bytes_ += kSmoothing * (static_cast<double>(live_bytes_) - mean_live_bytes_);
+  return std::min({traced_bytes_ / kTracedPerRoom, times(kRoomPerLive, static_cast<size_t>(mean_live_bytes_)),
+                   (threads_ - 1) * kRoomPerHelperBytes, less(limit_bytes_ / kLimitPerHeap, live_bytes_)});
 }
 
 // A dead old thunk that was updated with a list keeps all the cells since alive, and has them promoted, the

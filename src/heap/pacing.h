@@ -21,8 +21,8 @@ class Pacing {
     Duration stopped{};
   };
 
-  // `nursery_bytes` is 0 unless it is fixed.
-  Pacing(size_t nursery_bytes, size_t limit_bytes, size_t evaluators);
+  // `nursery_bytes` is 0 unless it is fixed. In a simulation, one thread acts as all the evaluators.
+  Pacing(size_t nursery_bytes, size_t limit_bytes, size_t evaluators, size_t threads);
 
   [[nodiscard]] size_t nursery_bytes() const { return nursery_bytes_; }
   // Of the old space, beyond which a major collection cannot wait.
@@ -47,6 +47,7 @@ class Pacing {
   [[nodiscard]] OldSpace::InPlace what_stays(size_t old_bytes, bool has_helpers) const;
   [[nodiscard]] bool is_worth_tidying(size_t old_bytes) const;
   void plan_next_major(const Collection::Result& result, size_t old_before_bytes);
+  size_t earn_room();
   void update_major_credit(size_t garbage_bytes);
   [[nodiscard]] size_t fitting_bytes(const Collection::Plan& plan) const;
   void resize_lone_nursery();
@@ -55,6 +56,7 @@ class Pacing {
   const bool is_nursery_fixed_;
   const size_t limit_bytes_;
   const size_t evaluators_;
+  const size_t threads_;
   size_t nursery_bytes_;
   size_t lone_bytes_;  // What it is while one thread runs.
   const size_t most_shared_bytes_;
@@ -63,7 +65,9 @@ class Pacing {
   std::atomic<size_t> lasting_bytes_ = 0;
   size_t spare_bytes_ = 0;
   size_t expected_bytes_ = 0;
+  size_t recent_peak_bytes_ = 0;
   size_t major_credit_bytes_ = 0;
+  size_t traced_bytes_ = 0;  // By all major collections.
   // These four are of the last major collection.
   size_t live_bytes_ = 0;
   size_t root_bytes_ = 0;
@@ -73,6 +77,7 @@ class Pacing {
   int recent_count_ = 0;
   // Recent means.
   double minor_copied_bytes_ = 0;
+  double mean_live_bytes_ = 0;
   double busy_ = 1;  // How many nurseries' worth is allocated between collections.
 };
 
