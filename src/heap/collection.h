@@ -19,17 +19,6 @@
 
 namespace lazuli::heap {
 
-// An object that a survey has come to, depth first. Its fields cannot be followed until the survey is over.
-struct Sighting {
-  Value object;
-  Value former;      // The same, unless it has moved.
-  size_t depth = 0;  // The slots that wait, with the one that has led here. It is 0 for a root.
-
-  // Whether this was first reached through an earlier one, given that all in between were.
-  [[nodiscard]] bool is_below(const Sighting& earlier) const { return depth > 0 && depth >= earlier.depth; }
-};
-using Surveyor = std::function<void(const Sighting&)>;
-
 class Collection : private Crew::Work {
  public:
   struct Plan {
@@ -37,7 +26,7 @@ class Collection : private Crew::Work {
     OldSpace::InPlace in_place = OldSpace::InPlace::Large;
     bool has_helpers = false;
     // If set, one thread does all, and shows it each object that is kept.
-    const Surveyor* surveyor = nullptr;
+    const Witness* surveyor = nullptr;
     const Witness* witness = nullptr;
   };
   struct Result {
@@ -59,7 +48,7 @@ class Collection : private Crew::Work {
 
   [[nodiscard]] uint64_t number() const { return number_; }
   [[nodiscard]] bool is_major() const { return plan_.is_major; }
-  [[nodiscard]] const Surveyor* surveyor() const { return plan_.surveyor; }
+  [[nodiscard]] const Witness* surveyor() const { return plan_.surveyor; }
   [[nodiscard]] const Witness* witness() const { return plan_.witness; }
   // Not after many roots were searched: a stack is searched again for as long as it holds anything young.
   [[nodiscard]] bool may_linger() const { return may_linger_; }

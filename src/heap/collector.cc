@@ -103,7 +103,7 @@ void Collector::trace_condemned(Value& root, Ageing ageing) {
   }
   root = keep(root, ageing);
   // What several roots lead to can be shared, even if each is a list.
-  if (pending_ - bottom_ >= kMaxDeferredSlots || collection_.surveyor() != nullptr) drain();
+  if (pending_ - bottom_ >= kMaxDeferredSlots) drain();
 }
 
 void Collector::trace_allocations(Allocator& allocator) {
@@ -159,12 +159,10 @@ void Collector::drain() {
 }
 
 void Collector::survey_pending() {
-  depth_ = pending_ - bottom_;
   Value* const slot = *--pending_;
   const bool is_old = !spaces_.young.contains(slot);
   *slot = keep(*slot, is_old ? Ageing::AtOnce : Ageing::Usual);
   if (is_old && is_young(*slot)) remember(slot);
-  depth_ = 0;
 }
 
 // The oldest slots lead to the most work. But the rest of a list is worth giving away only if its elements
@@ -237,7 +235,7 @@ Value Collector::copy(Value value, Header header, Ageing ageing) {
   *to = header.bits;
   std::copy_n(from + 1, words - 1, to + 1);
   const Value copy{reinterpret_cast<uint64_t>(to) | value.tag()};
-  if (major_) note_reached(header, copy, value);
+  if (major_) note_reached(header, copy);
   push_fields(to, header.pointer_count());
   store(*from, copy.bits);
   return copy;
@@ -251,16 +249,16 @@ void Collector::mark(Value value, Header header) {
   // The marks measure how dense a chunk is. A large object may have a run, of which one mark is looked at.
   if (words < OldSpace::kLargeWords || tables_.offset(object) % (OldSpace::kRunStepWords * kWordBytes) != 0)
     mark_rest(tables_, object, words);
-  note_reached(header, value, value);
+  note_reached(header, value);
   push_fields(object, header.pointer_count());
 }
 
-void Collector::note_reached(Header header, Value object, Value former) {
+void Collector::note_reached(Header header, Value object) {
   // A deep recursion has millions.
   if (header.is_blackhole() && (reached_tasks_.empty() || reached_tasks_.back() != header.task()))
     reached_tasks_.push_back(header.task());
   if (witness_ != nullptr && header.kind() > Kind::Selector) (*witness_)(object);
-  if (const Surveyor* surveyor = collection_.surveyor()) (*surveyor)({object, former, depth_});
+  if (const Witness* surveyor = collection_.surveyor()) (*surveyor)(object);
 }
 
 // Like follow(), in a heap that is half copied.

@@ -114,7 +114,7 @@ class alignas(kCacheLineBytes) Collector {
   Value keep(Value value, Ageing ageing);
   Value copy(Value value, Header header, Ageing ageing);
   void mark(Value value, Header header);
-  void note_reached(Header header, Value object, Value former);
+  void note_reached(Header header, Value object);
   Value evaluate_selector(Value selector, Header header, int depth);
   static Seen peek(Value value);
   bool claim(Value value, Header header);
@@ -145,8 +145,7 @@ class alignas(kCacheLineBytes) Collector {
   Value** pending_ = nullptr;
   Value** peak_ = nullptr;
   std::array<Lane, kLanes> lanes_;
-  size_t depth_ = 0;  // See Sighting.
-  size_t fuel_ = 0;   // Slots until the next chance to share.
+  size_t fuel_ = 0;  // Slots until the next chance to share.
   Value* last_bottom_ = nullptr;
   size_t chances_ = 0;
   uint64_t reported_words_ = 0;

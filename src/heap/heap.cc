@@ -72,7 +72,7 @@ void Heap::stop_here() {
   } while (request_ != 0);
 }
 
-void Heap::survey(const Surveyor& surveyor) {
+void Heap::survey(const Witness& surveyor) {
   request_ = 0;
   run_collection({.is_major = true, .in_place = OldSpace::InPlace::Fresh, .surveyor = &surveyor}, now());
 }

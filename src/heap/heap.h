@@ -140,9 +140,9 @@ class Heap {
     request_collection(major);
     stop_here();
   }
-  // A major collection that shows each live object, and copies as little as it can. Under
-  // Exclusive.
-  void survey(const Surveyor& surveyor);
+  // A major collection that shows each live object, and copies as little as it can. Fields cannot be followed
+  // until it is over. Under Exclusive.
+  void survey(const Witness& surveyor);
   // A major collection that shows, from any thread, each value that some Roots holds, strongly or weakly, and
   // each live blackhole, Remote, Failure and Cell. Under Exclusive.
   void collect_showing(const Witness& witness);

@@ -46,8 +46,8 @@ std::string summarise_heap(Machine& machine, uint32_t running) {
   heap::Heap& heap = machine.heap();
   const heap::Heap::Exclusive stop(heap);
   absl::flat_hash_map<uint64_t, size_t> bytes_by_sort;
-  heap.survey([&](const heap::Sighting& seen) {
-    const Header header = seen.object.header();
+  heap.survey([&](Value object) {
+    const Header header = object.header();
     bytes_by_sort[sort_of(header).bits] += header.words() * sizeof(uint64_t);
   });
   std::vector<std::pair<size_t, std::string>> parts{{machine.stack_bytes(), "calls that have not returned"}};

@@ -128,29 +128,24 @@ TEST(Heap, AnObjectThatStaysInPlaceCanBeSubstituted) {
   EXPECT_EQ(second.get().pointer(1).pointer(0), Value::small_word(2));
 }
 
-TEST(Heap, ASurveyShowsWhatWasFirstReachedThroughEachObject) {
-  constexpr size_t kCells = 1000;
+TEST(Heap, ShortArraysAndStringsKeepTheirItemsAndThenStayInPlace) {
+  constexpr size_t kCount = 40'000;
+  const auto text = [](size_t i) { return std::string(i % 270, static_cast<char>(i)); };
   Heap heap(kSmall);
-  Handle left = list_of(heap, kCells);
-  Handle right = list_of(heap, kCells);
-  const Handle first(heap, pair(heap, left.get(), right.get()));
-  const Handle second(heap, pair(heap, right.get(), left.get()));
-  left.set({});
-  right.set({});
-  std::vector<Sighting> all;
-  heap.survey([&](const Sighting& seen) { all.push_back(seen); });
-  ASSERT_EQ(all.size(), 2 * kCells + 2);
-  const auto count_below = [&](size_t at) {
-    size_t end = at + 1;
-    while (end < all.size() && all[end].is_below(all[at])) ++end;
-    return end - at - 1;
-  };
-  EXPECT_EQ(count_below(0), 2 * kCells);
-  EXPECT_EQ(all[1].object, all[0].object.pointer(0));
-  EXPECT_EQ(count_below(1), kCells - 1);
-  EXPECT_EQ(all[1 + kCells].object, all[0].object.pointer(1));
-  EXPECT_EQ(count_below(1 + kCells), kCells - 1);
-  EXPECT_EQ(all.back().depth, 0);
+  Handle last(heap, {});
+  for (size_t i = 0; i < kCount; ++i) {
+    const Value array = heap.allocate(Header::of_length(Kind::Array, 2 + i % 35));
+    std::ranges::fill(array.pointers(), heap.make_bytes(text(i)));
+    array.pointer(0) = last.get();
+    last.set(array);
+    if (heap.needs_collection()) heap.collect();
+  }
+  for (int i = 0; i < 3; ++i) heap.collect(true);
+  EXPECT_LT(copied_by_major(heap), heap.statistics().live_bytes / 8);
+  Value array = last.get();
+  for (size_t i = kCount; i-- > 0; array = array.pointer(0)) {
+    for (const Value item : array.pointers().subspan(1)) ASSERT_EQ(item.bytes(), text(i));
+  }
 }
 
 TEST(Heap, ASurveyShowsEachLiveObjectOnceAndLeavesItInPlace) {
@@ -163,7 +158,7 @@ TEST(Heap, ASurveyShowsEachLiveObjectOnceAndLeavesItInPlace) {
   const Handle young(heap, pair(heap, list.get(), list.get().pointer(1)));
   const size_t copied_before = heap.statistics().copied_bytes;
   size_t pairs = 0;
-  heap.survey([&](const Sighting& seen) { pairs += seen.object.header() == kPair ? 1 : 0; });
+  heap.survey([&](Value object) { pairs += object.header() == kPair ? 1 : 0; });
   EXPECT_EQ(pairs, kCells + 1);
   EXPECT_EQ(heap.statistics().copied_bytes - copied_before, kPair.words() * sizeof(Value));
 }
