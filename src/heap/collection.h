@@ -25,6 +25,7 @@ class Collection : private Crew::Work {
     bool is_major = false;
     OldSpace::InPlace in_place = OldSpace::InPlace::Large;
     bool has_helpers = false;
+    bool promotes_early = false;  // All but a few of the survivors.
     // If set, one thread does all, and shows it each object that is kept.
     const Witness* surveyor = nullptr;
     const Witness* witness = nullptr;
@@ -52,6 +53,7 @@ class Collection : private Crew::Work {
   [[nodiscard]] const Witness* witness() const { return plan_.witness; }
   // Not after many roots were searched: a stack is searched again for as long as it holds anything young.
   [[nodiscard]] bool may_linger() const { return may_linger_; }
+  [[nodiscard]] bool promotes_early() const { return plan_.promotes_early; }
   [[nodiscard]] bool is_shared() const { return is_shared_; }
   // Asked at intervals by a collector that has work to spare.
   bool may_share();

@@ -8,7 +8,6 @@
 // structures are not interleaved there. A lone thread gains nothing by them.
 #include <algorithm>
 
-#include "base/switch.h"
 #include "code/abi.h"
 #include "heap/collection.h"
 #include "heap/collector.h"
@@ -17,7 +16,6 @@
 namespace lazuli::heap {
 namespace {
 
-Switch lone_lists("lone-lists", true);
 constexpr Kinds kPlainKinds = kinds(Kind::Constructor, Kind::Function, Kind::Thunk);
 constexpr size_t kCondemnedYoungBytes = 2 * Spaces::kPartBytes;
 constexpr size_t kLanePieceWords = 1023;  // A chunk holds 32.
@@ -71,6 +69,7 @@ class Collector::Loop {
     const size_t survivor_words = survivor_top_ - std::exchange(self_.survivor_top_, survivor_top_);
     self_.lingering_words_ -= static_cast<ptrdiff_t>(lingered_words_);
     self_.tally_.survivor_words += survivor_words;
+    self_.tally_.recopied_words += recopied_words_;
     self_.tally_.promoted_words += copied_words_ - survivor_words;
   }
 
@@ -153,6 +152,7 @@ class Collector::Loop {
         survivor_top_ += young_words;
         old_top += words - young_words;
         copied_words_ += words;
+        recopied_words_ += words & (value.bits / Spaces::kPartBytes % 2 - 1);  // Nurseries are the odd part.
         lingered_words_ += words & -static_cast<size_t>(lingers);
         pending = next;
         return store(slot->bits, copy);
@@ -247,6 +247,7 @@ class Collector::Loop {
   uint64_t* survivor_top_;
   size_t ahead_bytes_ = 0;
   size_t copied_words_ = 0;
+  size_t recopied_words_ = 0;
   size_t lingered_words_ = 0;
 };
 
@@ -256,7 +257,7 @@ template <bool kMajor, bool kShared>
 }
 
 void Collector::keep_pending() {
-  const bool is_last_list = lone_lists && pending_ - bottom_ <= kFewLanes && collection_.crew().is_alone();
+  const bool is_last_list = pending_ - bottom_ <= kFewLanes && collection_.crew().is_alone();
   if (collection_.is_shared() && !is_last_list)
     return major_ ? run_loop<true, true>() : run_loop<false, true>();
   major_ ? run_loop<true, false>() : run_loop<false, false>();

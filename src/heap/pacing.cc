@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <utility>
 
 namespace lazuli::heap {
 namespace {
@@ -41,7 +42,8 @@ Collection::Plan Pacing::plan(bool must_be_major, size_t old_bytes, bool has_hel
   return {.is_major =
               must_be_major || old_bytes > threshold_bytes() || is_paid_for || is_worth_tidying(old_bytes),
           .in_place = what_stays(old_bytes, has_helpers),
-          .has_helpers = has_helpers};
+          .has_helpers = has_helpers,
+          .promotes_early = has_helpers && early_promotions_ > 0};
 }
 
 // A line of marks covers 4 KiB of the heap. Many threads fight over those lines, unless a major collection
@@ -84,9 +86,25 @@ void Pacing::note(const Collection::Plan& plan, const Collection::Result& result
     const auto copied_bytes = static_cast<double>(tally.copied_words() * kWordBytes);
     minor_copied_bytes_ += kSmoothing * (copied_bytes - minor_copied_bytes_);
   }
+  judge_survivors(tally, plan.is_major);
   if (is_nursery_fixed_) return;
   plan.has_helpers ? resize_shared_nursery(timing) : resize_lone_nursery();
   nursery_bytes_ = std::min(plan.has_helpers ? shared_bytes_ : lone_bytes_, fitting_bytes(plan));
+}
+
+// Where most survivors survive again, the survivor spaces only add a copy. So the next few collections pass
+// them by, and then they get another try.
+void Pacing::judge_survivors(const Tally& tally, bool is_major) {
+  constexpr int kEarlyPromotions = 8;
+  constexpr double kLasting = 0.6;
+  constexpr size_t kNurseryPerSurvivors = 32;
+  const size_t before_words = std::exchange(survivor_words_, tally.survivor_words);
+  const bool were_many = before_words * kWordBytes > times(busy_, nursery_bytes_ / kNurseryPerSurvivors);
+  if (early_promotions_ > 0) {
+    --early_promotions_;
+  } else if (!is_major && were_many && tally.recopied_words > times(kLasting, before_words)) {
+    early_promotions_ = kEarlyPromotions;
+  }
 }
 
 // The limit does not count the nurseries, so they give way as live data and stacks come near it.

@@ -48,6 +48,7 @@ class Pacing {
   [[nodiscard]] bool is_worth_tidying(size_t old_bytes) const;
   void plan_next_major(const Collection::Result& result, size_t old_before_bytes);
   size_t earn_room();
+  void judge_survivors(const Tally& tally, bool is_major);
   void update_major_credit(size_t garbage_bytes);
   [[nodiscard]] size_t fitting_bytes(const Collection::Plan& plan) const;
   void resize_lone_nursery();
@@ -73,6 +74,8 @@ class Pacing {
   size_t root_bytes_ = 0;
   bool did_fresh_survive_ = false;
   double allocated_since_bytes_ = 0;  // By the average busy evaluator.
+  size_t survivor_words_ = 0;
+  int early_promotions_ = 0;  // Collections that are yet to promote early.
   Timing recent_;
   int recent_count_ = 0;
   // Recent means.

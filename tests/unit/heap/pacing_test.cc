@@ -39,5 +39,19 @@ TEST(Pacing, PagesAreKeptOverADipButNotForEver) {
   EXPECT_LT(pacing.spare_bytes(), 32 * kMiB);
 }
 
+TEST(Pacing, SurvivorsThatLastAreSoonPromotedAtOnceButNotForEver) {
+  constexpr size_t kWords = kMiB / kWordBytes;
+  for (const size_t recopied_words : {kWords / 4, kWords}) {
+    Pacing pacing(0, 16'000 * kMiB, kThreads, kThreads);
+    int early = 0;
+    for (int i = 0; i < 20; ++i) {
+      const Collection::Plan plan = pacing.plan(false, 0, true);
+      early += plan.promotes_early ? 1 : 0;
+      pacing.note(plan, {.tally = {.survivor_words = kWords, .recopied_words = recopied_words}}, 0, {});
+    }
+    EXPECT_EQ(early, recopied_words == kWords ? 16 : 0);
+  }
+}
+
 }  // namespace
 }  // namespace lazuli::heap
