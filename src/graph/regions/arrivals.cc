@@ -31,10 +31,8 @@ void Arrivals::decode() {
   lock.unlock();
 
   const heap::Heap& heap = regions_.heap();
-  const uint64_t collections = heap.statistics().major_collections;
   Region* region = regions_.find(arrival.address);
   if (region == nullptr || heap.old_bytes() > heap.limit_bytes() / 2) return;
-  if (std::exchange(arrival.major_collections, collections) != collections && arrival.next > 0) return;
   const uint32_t root = region->manifest().pieces - 1;
   for (const uint32_t end = std::min(root, arrival.next + kPiecesPerSlice); arrival.next < end;
        ++arrival.next) {

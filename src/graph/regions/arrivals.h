@@ -27,7 +27,6 @@ class Arrivals {
   struct Arrival {
     Address address;
     uint32_t next = 0;
-    uint64_t major_collections = 0;  // When it was begun.
   };
 
   Regions& regions_;

@@ -473,10 +473,12 @@ void Buyer::on_manifest(ByteReader& in, PeerId from, Address address) {
   for (const auto& [label, is_rest] : bases) {
     Region& base = tables_.regions.hear_of(label);
     if (is_rest && !base.is_rest.exchange(true)) base.note_root_reference();
-    // The newest holder takes over, which lets the older ones go.
-    if (Value& keeper = base.card.pointer(Card::kKeeper);
-        holder != nullptr && !base.is_own() && (Card::is(follow(keeper)) || !tables_.regions.is_held(base)))
-      keeper = holder->card;
+    // A newer region of its own home takes over, which lets the older go. Any other may keep it only through
+    // this node.
+    const bool takes_over = holder == region && base.home() == region->home() &&
+                            Card::is(follow(base.card.pointer(Card::kKeeper)));
+    if (holder != nullptr && !base.is_own() && (takes_over || !tables_.regions.is_held(base)))
+      base.card.pointer(Card::kKeeper) = holder->card;
     if (base.home() == region->home() && base.state() == Region::State::Named && !base.is_cut_off)
       base.supply.source = from;
     manifest.bases.push_back(&base);

@@ -34,6 +34,7 @@ class alignas(heap::kCacheLineBytes) Decoder {
   // The small pieces that the last call decoded on its way, its leads, and all the bytes that it read.
   [[nodiscard]] std::span<const Decoded> others() const { return others_; }
   [[nodiscard]] std::span<const Lead> leads() const { return leads_; }
+  [[nodiscard]] bool has_made_references() const { return !nodes_.empty(); }
   [[nodiscard]] size_t read_bytes() const { return read_bytes_; }
   // A step of a collection.
   void sweep(const heap::Collector& collector);

@@ -122,6 +122,7 @@ std::optional<Value> Regions::decode(Value remote, const Reference& reference) {
     spdlog::warn("{}", error.what());
     return std::nullopt;
   }
+  if (remote.is_immediate() && decoder.has_made_references()) return std::nullopt;
   const size_t length = piece::prefix_at(bytes).length;
   decoded_bytes_.fetch_add(decoder.read_bytes(), std::memory_order_relaxed);
   if (Family* family = region.supply.family) {

@@ -61,7 +61,7 @@ class Regions : public machine::Opener {
 
   // Decodes a reference's piece, if that is here.
   bool open(Value remote) override;
-  // Those that it mentions have been decoded. Returns false if it is not here.
+  // Returns false unless it is here, and so are the objects of all that it mentions.
   bool decode_ahead(Region& region, uint32_t piece);
   // Gives a region's name to an evaluated object that can have an origin. Gives nothing if memory is short,
   // or if the last seals of its family were declined.
