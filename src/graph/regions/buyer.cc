@@ -23,6 +23,7 @@ constexpr int64_t kBytesPerCreditByte = 8;
 constexpr size_t kMaxSiblings = 2048;
 constexpr uint32_t kReadingsOfAColumn = 4;
 constexpr uint64_t kLargestPerMeanColumn = 8;
+constexpr uint32_t kWaitsPerWhole = 6;  // For one region, whatever its columns.
 constexpr size_t kMaxHabits = 128;
 constexpr uint8_t kMaxRedirects = 8;
 // A relay may be waiting for a long seal, or may have lost its core.
@@ -88,6 +89,7 @@ void Buyer::want(Value remote, uint64_t task) {
   earn(family, region.home(), earns(region, reference.piece) ? 1 : 0, {});
   if (family.is_read_in_columns()) buy_habits(family);
   ask_for(region, reference.piece, reference.span);
+  if (region.is_rooted && ++region.supply.waits >= kWaitsPerWhole) buy_rest(region);
   sort_leads();
   buy_leads(family);
   if (region.is_rooted)

@@ -86,6 +86,7 @@ struct Supply {
   uint64_t serial = 0;      // Orders the members of a family.
   uint64_t cohort = 0;      // The same for those that were heard of between two waits.
   PeerId source = kNoPeer;  // Its home, or a relay. See Note [Relaying regions].
+  uint32_t waits = 0;
   uint8_t redirects = 0;
   bool is_direct = false;       // A relay has failed this node.
   Time heard_at;                // From the source, or else when it was asked.
