@@ -98,6 +98,8 @@ Only the root must be able to repair everything, since any other node's failure 
 
 - Seeds did not repeat, and the size of compressed parts got the blame. Fixing that left 2% of seeds still differing, and 3% did with snapshots off. The real time of collections
   reached the ledger, and one hash table's order reached the list of sparks.
+- A part whose host was lost while loading was left to repair. But a node that loses power with the root is often still listed, so this could cost a whole part. Counting the loaded parts
+  up the tree then gave false alarms in 3% of seeds. Only the loss of a host itself counts now.
 - Huge pages for the part in memory looked like a sure gain. The host had to supply each afresh, at 2.5 s a gigabyte, while small pages came from the guest's own free lists.
 - The attempts of `minimise` were first restored as overdue, which looked harmless. The search took that for trouble, and `tsp` with ten drains took 2.3 times as long. They are now restored as they were, and it takes under 1.5 times.
 - Every failure to load counted as damage. So one node that came back three seconds before the others, or a folder that was mounted half a second late, cost a job both
@@ -115,12 +117,14 @@ Only the root must be able to repair everything, since any other node's failure 
 ## What to do first
 
 1. Copies lose their identity in a restore. A node that had a shared table gets it again: `memo` then holds 256 MB in place of 129, and ten drains add 81% to a run of 28 s.
-   The parts could list the evaluated copies that they have in common, and the joiner could give those one address.
+   Worse, the names of thunks' variables are lost, so findings stop: after an early restore `memo` read 410 in place of 11,000, and one such run took longer than a new start.
+   `ObjectNames` could be saved, if each restore hashes them anew, since a surviving node uses its old addresses again. The parts could also list the evaluated copies that they have in common, and the joiner could give those one address.
 2. Tracing is all that is left of an unchanged heap's cost: marking 0.9 s a gigabyte, and encoding 0.5. A tract whose raw bytes are unchanged, and that points only to such tracts, could skip both.
 3. Go back to a snapshot when another node's death would cost more to repair. Nothing estimates that cost yet.
 4. The first snapshot after a restore is whole, though the host has the files. Large `Bytes` and spilled data would hash the same.
 5. Split a part, for data that cannot be deposited. The wait of 30 s for missing nodes should also go by the job's age.
 6. The expected cost goes by the peak of live data at major collections. That lags behind a growing heap, never falls, and leaves out spilled data.
-7. After a restore, a loan is a plain placeholder. If the root steals that thunk back, its variables have no route, and a later snapshot can be doubtful.
+7. After a restore, a loan is a plain placeholder. If the root steals that thunk back, its variables have no route, and a later snapshot can be doubtful. That is the likely cause of
+   1 seed in 400 of `simulate --faults rollbacks --shapes 'memos private'`, where the root had let go of such a variable and a result was in flight.
    `Routes::to_variables` is not safe there, since the export may by then be another thunk of the same code. A guard also covers only the top of a part's work, not lazy fields below it.
 8. A partner whose disk hangs is waited for until the cut's patience ends, each time. A slow root whose job has no sparks never moves. A node whose worker has died does not join that run again.
