@@ -130,4 +130,7 @@ machines of 31, its root among them, at 43 s, and ended at 73.9 s, with 16,630 c
 ## A question for spilling
 
 Does a heap that `main` alone builds spread over machines when it is larger than any machine's memory and disk allowance? One machine has no room to try 68 GB beside other work.
-Eight machines of 4 cores, first at a quarter of the size.
+Eight machines of 4 cores.
+
+It does. At 06b621e3, `Overflow.hs kept 25 2` was right after 743 s, of which 280 built the heap. The root held 6.8 to 7.8 GB when we looked. No spark was stolen, so the other machines
+served only as memory. No loss of power was tried.
