@@ -26,6 +26,23 @@ bool is_next(Placeholders& placeholders, Frontier& frontier, size_t index) {
   return std::exchange(frontier.cursor, index + 1) == index;
 }
 
+// A packet comes to the elements of a list whose tail is its first field on the way back, so they are read
+// from the last to the first.
+void turn_if_read_backwards(Placeholders& placeholders, Frontier& frontier, size_t index) {
+  std::vector<Id>& members = frontier.members;
+  if (frontier.cursor != members.size() || index + 2 != members.size() || members.size() <= kExtras ||
+      frontier.order != Order::DepthFirst)
+    return;
+  std::ranges::reverse(members);
+  frontier.offsets.clear();
+  frontier.cursor = 0;
+  for (size_t place = 0; place < members.size(); ++place) {
+    if (Placeholder* record = placeholders.find(members[place]);
+        record != nullptr && record->frontier.get() == &frontier)
+      record->index = place;
+  }
+}
+
 // To come to the first element of a list whose elements are all thunks is to have read none of its cells.
 size_t bytes_before(const Frontier& frontier, size_t index) {
   return frontier.offsets.empty() ? frontier.bytes
@@ -37,6 +54,7 @@ size_t bytes_before(const Frontier& frontier, size_t index) {
 void note_miss(Placeholders& placeholders, Placeholder& record) {
   if (!record.frontier || record.wish.budget_bytes != 0) return;
   Frontier& frontier = *record.frontier;
+  turn_if_read_backwards(placeholders, frontier, record.index);
   const bool is_in_order = is_next(placeholders, frontier, record.index);
   const bool is_first = frontier.misses++ == 0;
   frontier.scan_length = is_in_order ? frontier.scan_length + 1 : 0;
@@ -82,7 +100,7 @@ void size_fetch(Placeholders& placeholders, const Placeholder& record, Fetch& fe
   frontier.request = Placeholders::id(record);
   fetch.sure_extras = wish.extras;
   size_t wanted = frontier.is_input && frontier.misses == 1 ? kInputExtras : kExtras;
-  if (wish.goes_on) wanted = kMaxScanExtras;
+  wanted = wish.goes_on ? kMaxScanExtras : std::clamp(wish.extras, wanted, kMaxScanExtras);
   if (wish.order == Order::Spine || (record.is_ready() && !wish.goes_on && frontier.scan_length < 2))
     wanted = 0;
 

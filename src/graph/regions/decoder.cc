@@ -48,7 +48,6 @@ Value Decoder::decode(const Reference& reference, bool is_lasting) {
   // Every value takes a byte at least. Bytes at the start are the only value that may be long.
   const char8_t* contents = ops + 1;
   const uint64_t unread = length > 0 && *ops == piece::kBytes ? take_number(contents) : 0;
-  read_bytes_ = length;
   // The columns of a directory may be for other readers.
   is_directory_ = reference.piece == piece::kRoot && !region_->manifest().columns.empty();
   spare_bytes_ = is_directory_ ? 0 : kSparePieces * piece_bytes_;
@@ -274,7 +273,6 @@ bool Decoder::try_small(uint32_t piece, Value* place) {
   const size_t cost_bytes = std::max(length, kLeastCostBytes);
   if (cost_bytes > spare_bytes_) return false;
   spare_bytes_ -= cost_bytes;
-  read_bytes_ += length;
   const uint32_t index = std::exchange(index_, piece);
   run(bytes + sizeof(piece::Prefix), bytes + sizeof(piece::Prefix) + length, place);
   index_ = index;

@@ -31,11 +31,10 @@ class alignas(heap::kCacheLineBytes) Decoder {
   // The piece must be here. No other thread can reach the objects until the caller shows them. `is_lasting`
   // says that they will outlive the nursery. Throws Error on malformed bytes.
   Value decode(const Reference& reference, bool is_lasting);
-  // The small pieces that the last call decoded on its way, its leads, and all the bytes that it read.
+  // The small pieces that the last call decoded on its way, and its leads.
   [[nodiscard]] std::span<const Decoded> others() const { return others_; }
   [[nodiscard]] std::span<const Lead> leads() const { return leads_; }
   [[nodiscard]] bool has_made_references() const { return !nodes_.empty(); }
-  [[nodiscard]] size_t read_bytes() const { return read_bytes_; }
   // A step of a collection.
   void sweep(const heap::Collector& collector);
 
@@ -87,7 +86,6 @@ class alignas(heap::kCacheLineBytes) Decoder {
   bool is_directory_ = false;
   bool has_mentions_ = false;
   size_t words_ = 0;
-  size_t read_bytes_ = 0;
   size_t spare_bytes_ = 0;  // For small pieces.
   std::vector<Decoded> others_;
   std::vector<Lead> leads_;

@@ -80,6 +80,14 @@ bool is_cell(Value value) {
          value.header().unmarked() == Header::make(Kind::Constructor, 1, 2);
 }
 
+// A fork of two fields looks like a cell, but lists are not nested so deeply.
+bool is_list(Value value) {
+  constexpr int kMostNesting = 64;
+  int nesting = 0;
+  for (; nesting <= kMostNesting && is_cell(value); value = follow(value.pointer(0))) ++nesting;
+  return nesting > 0 && nesting <= kMostNesting;
+}
+
 }  // namespace
 
 Heads::Verdict Heads::cut(Value value, size_t least_bytes, Use use, uint32_t code) {
@@ -130,7 +138,7 @@ Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
     return cut_list(value, place, least_words);
   const bool is_record = header.low() == 0 && !is_subtree(header, place.above);
   // The halves of a graph would be the same region twice.
-  const bool may_be_whole = verdict == Verdict::Large && !is_cell(value) && can_mark(value);
+  const bool may_be_whole = verdict == Verdict::Large && !is_list(value) && can_mark(value);
   if (!is_familiar)
     looks.is_whole = may_be_whole && (use_ == Use::Result ? is_shared_below(value) : forks(value));
   const bool is_whole = may_be_whole && looks.is_whole;

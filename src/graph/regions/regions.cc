@@ -124,7 +124,6 @@ std::optional<Value> Regions::decode(Value remote, const Reference& reference) {
   }
   if (remote.is_immediate() && decoder.has_made_references()) return std::nullopt;
   const size_t length = piece::prefix_at(bytes).length;
-  decoded_bytes_.fetch_add(decoder.read_bytes(), std::memory_order_relaxed);
   if (Family* family = region.supply.family) {
     if (remote.is_immediate() && region.object(piece::kRoot).is_immediate()) {
       region.unread_bytes += length;

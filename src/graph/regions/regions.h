@@ -86,7 +86,6 @@ class Regions : public machine::Opener {
   // Null if it is unknown, or cut off.
   Region* find(Address address);
   [[nodiscard]] size_t bytes() const { return bytes_ + origins_.bytes(); }
-  [[nodiscard]] uint64_t decoded_bytes() const { return decoded_bytes_; }
   [[nodiscard]] const Sizes& sizes() const { return sizes_; }
   Origins& origins() { return origins_; }
   heap::Heap& heap();
@@ -160,7 +159,6 @@ class Regions : public machine::Opener {
   const Sizes sizes_;
   std::atomic<size_t> bytes_ = 0;
   std::atomic<size_t> sealed_bytes_ = 0;
-  std::atomic<uint64_t> decoded_bytes_ = 0;
   size_t swept_bytes_ = 0;  // After the last major collection.
   Origins origins_;
   std::vector<std::unique_ptr<Decoder>> decoders_;  // By evaluator.

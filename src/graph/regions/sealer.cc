@@ -318,9 +318,10 @@ void Sealer::put_unusual(Value value) {
 
 // A list is cut in its spine, even if its elements are lists. Any other graph would lead round the cut.
 inline bool Sealer::is_too_deep(Header header) const {
-  if (is_graph_ ? (frames_.size() < kMaxGraphDepth && ops_.size() < kGraphListBytes) ||
-                      header.unmarked() != Header::make(Kind::Constructor, 1, 2)
-                : frames_.size() < kMaxDepth)
+  if (is_graph_
+          ? (frames_.size() < kMaxGraphDepth && ops_.size() < kGraphListBytes) ||
+                header.unmarked() != Header::make(Kind::Constructor, 1, 2) || frames_.end()[-1].next != 2
+          : frames_.size() < kMaxDepth)
     return false;
   return (!is_graph_ && frames_.size() >= kMaxDepth + kSpareDepth) ||
          (header.unmarked() == frames_.end()[-1].object.header().unmarked() && is_on_spine());

@@ -23,7 +23,6 @@ def test_so_is_one_in_a_heap_that_is_half_full(make_cluster):
     assert run_as_under_eval(cluster, "LookUps", 60, 20000, seconds=100)["stats"]["fetch_round_trips"] < 1000
 
 
-@known_bug("a tail that is not a last field counts as a tree's depth", sometimes=True)
 def test_so_is_one_whose_tail_comes_first(make_cluster):
     cluster = make_cluster(2, "--threads=1", "--node-memory=200M")
     assert run_as_under_eval(cluster, "Transfers", "snoc", 50000, seconds=100)["stats"]["fetch_round_trips"] < 500

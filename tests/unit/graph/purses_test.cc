@@ -94,13 +94,14 @@ TEST(Purses, APacketMayMentionABoughtObjectTwice) {
 
 TEST(Purses, LongBytesCrossOnceButTheDigitsOfAnIntegerGoAlong) {
   PacketHeaps heaps(2);
-  const std::string text(1'000'000, 'x');
+  const std::string text(20'000'000, 'x');
   const heap::Handle bytes = heaps[0].keep(heaps[0].machine.heap().make_bytes(text));
   std::vector<Heaps::Shared> kept;
   for (int loan = 0; loan < 3; ++loan)
     ASSERT_TRUE(heaps[1].force(kept.emplace_back(heaps.share(0, 1, bytes.get())).value.get()).bytes() ==
                 text);
   EXPECT_LT(counters(heaps[0]).bytes_sent, text.size() + 2000);
+  EXPECT_LT(heaps[0].largest_message_bytes, Pieces::kBytes + 64);
 
   const Value digits = heaps[0].machine.heap().make_bytes(text);
   const Value integer = heaps[0].make(Header::make(Kind::Constructor, 1, 1), {digits});

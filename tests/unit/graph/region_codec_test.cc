@@ -140,6 +140,29 @@ TEST_P(RegionCodec, CollectionsMayComeBetweenSlices) {
   EXPECT_EQ(sum(heaps_[1], copy.get().pointer(1)), GetParam() == 0 ? 1 << 19 : 1 << 15);
 }
 
+TEST(RegionCodec, WhatIsBeingSealedMayLoseItsLastReference) {
+  RegionHeaps heaps(2);
+  Heaps::Node& node = heaps[0];
+  heap::Heap& heap = node.machine.heap();
+  const std::string digits(size_t{1} << 20, '7');
+  const heap::Handle original = node.keep(heap.allocate(Header::make(Kind::Array, 8200)));
+  std::ranges::fill(original.get().pointers(), Value{});
+  const Value integer = node.make(Header::make(Kind::Constructor, 1, 1), {heap.make_bytes(digits)});
+  original.get().pointer(0) = node.pair(tree(node, kDepth), integer);
+  const auto shared = heaps.share(0, 1, original.get());
+  node.is_sealing_held = true;
+  heaps[1].force(shared.value.get());
+  node.graph.seal();
+  ASSERT_TRUE(node.graph.has_seals());
+  original.get().pointer(0) = {};
+  heap.collect(true);
+  node.is_sealing_held = false;
+  heaps.settle();
+  const heap::Handle copy = heaps[1].keep(heaps[1].force(heaps[1].force(shared.value.get()).pointer(0)));
+  EXPECT_EQ(sum(heaps[1], copy.get().pointer(0)), kLeaves);
+  EXPECT_TRUE(heaps[1].force(copy.get().pointer(1)).pointer(0).bytes() == digits);
+}
+
 TEST(RegionCodec, ASmallObjectThatManyShareIsDecodedOnce) {
   RegionHeaps heaps(2);
   const Value array = heaps[0].machine.heap().allocate(Header::make(Kind::Array, 70'000));
