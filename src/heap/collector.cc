@@ -13,7 +13,6 @@ namespace {
 
 constexpr int kMaxSelectorDepth = 16;
 constexpr size_t kPieceSlots = 128;
-constexpr size_t kFewSurvivorWords = 8192;
 constexpr size_t kFuel = 512;
 constexpr size_t kLaneSlots = kFuel * kPlainWords + 40;  // The rest spreads their floors over the cache.
 constexpr ptrdiff_t kMaxDeferredSlots = 1024;
@@ -41,8 +40,9 @@ void Collector::join() {
       reinterpret_cast<uintptr_t>(std::min(spaces_.nurseries(), spaces_.survivors(spaces_.side ^ 1)));
   const Words survivors = spaces_.survivor_slice(evaluator_);
   survivor_top_ = survivors.data();
-  survivor_end_ = survivor_top_ + (collection_.promotes_early() ? kFewSurvivorWords : survivors.size());
+  survivor_end_ = survivor_top_ + survivors.size();
   renew_lingering();
+  if (collection_.promotes_early()) survivor_end_ = survivor_top_ + lingering_words_;
   auto** stack = reinterpret_cast<Value**>(pending_slots().begin());
   for (Lane& lane : lanes_) lane.floor = std::exchange(stack, stack + kLaneSlots);
   floor_ = bottom_ = pending_ = peak_ = stack + 1;

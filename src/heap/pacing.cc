@@ -43,7 +43,7 @@ Collection::Plan Pacing::plan(bool must_be_major, size_t old_bytes, bool has_hel
               must_be_major || old_bytes > threshold_bytes() || is_paid_for || is_worth_tidying(old_bytes),
           .in_place = what_stays(old_bytes, has_helpers),
           .has_helpers = has_helpers,
-          .promotes_early = has_helpers && early_promotions_ > 0};
+          .promotes_early = threads_ > 1 && early_promotions_ > 0};
 }
 
 // A line of marks covers 4 KiB of the heap. Many threads fight over those lines, unless a major collection
