@@ -274,9 +274,11 @@ void Emitter::write_pointer(const Instruction& instruction, Word object, Word sl
   store(slot, 0, value);
 }
 
-// Fills from the last word down, and ends on the header's, so that an empty array needs no test.
+// The end of the loop is often mispredicted, and less often if it fills several words a turn. So it goes a
+// little beyond the object, where nothing lies yet, and an empty array needs no test.
 Emitter::Word Emitter::new_sequence(Kind kind, Word length,
                                     llvm::function_ref<Word(Word word_index)> element) {
+  constexpr uint64_t kWordsPerTurn = 4;
   const Word words = kind == Kind::Array ? length : ir_.CreateLShr(ir_.CreateAdd(length, number(7)), 3);
   const Word array = take_heap(element_of(number(sizeof(uint64_t)), words));
   llvm::BasicBlock* before = ir_.GetInsertBlock();
@@ -285,10 +287,15 @@ Emitter::Word Emitter::new_sequence(Kind kind, Word length,
   ir_.CreateBr(loop);
   ir_.SetInsertPoint(loop);
   llvm::PHINode* word = ir_.CreatePHI(ir_.getInt64Ty(), 2);
-  store(element_of(array, word), 0, element(word));
-  word->addIncoming(words, before);
-  word->addIncoming(ir_.CreateSub(word, number(1)), loop);
-  ir_.CreateCondBr(ir_.CreateIsNull(word), after, loop);
+  Word filled = word;
+  for (uint64_t i = 0; i < kWordsPerTurn; ++i) {
+    filled = ir_.CreateAdd(filled, number(1));
+    store(element_of(array, word), offset_of(1 + i, 0),
+          element(ir_.CreateBinaryIntrinsic(llvm::Intrinsic::umin, filled, words)));
+  }
+  word->addIncoming(number(0), before);
+  word->addIncoming(filled, loop);
+  ir_.CreateCondBr(ir_.CreateICmpULT(filled, words), loop, after);
   ir_.SetInsertPoint(after);
   store(array, 0, ir_.CreateOr(length, Header::make(kind, 0).bits));
   return ir_.CreateAdd(array, number(kSequenceTag));
