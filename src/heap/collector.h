@@ -87,6 +87,7 @@ class alignas(kCacheLineBytes) Collector {
     Value** pending = nullptr;
     uint64_t* top = nullptr;
     uint64_t* end = nullptr;
+    Value* put_off = nullptr;  // The last slot whose long object was prefetched.
   };
   struct Seen {
     Value value;

@@ -19,6 +19,7 @@ namespace {
 constexpr Kinds kPlainKinds = kinds(Kind::Constructor, Kind::Function, Kind::Thunk);
 constexpr size_t kCondemnedYoungBytes = 2 * Spaces::kPartBytes;
 constexpr size_t kLanePieceWords = 1023;  // A chunk holds 32.
+constexpr size_t kLineWords = 8;
 constexpr size_t kPrefetchedWords = 32;
 constexpr size_t kRoughlyMarkedWords =
     8;  // Up to here, the first word of marks measures an object well enough.
@@ -42,6 +43,15 @@ void prefetch(uint64_t address) {
   const size_t fields = header.words() - 1;
   if (fields >= kPlainWords) return header;
   return Header::make(Kind::Constructor, 0, header.pointer_count(), fields - header.pointer_count());
+}
+
+// What else copying a long object needs.
+void prefetch_rest(const uint64_t* from, const uint64_t* to, size_t words) {
+#pragma nounroll
+  for (auto word = static_cast<ptrdiff_t>(words); word > 0; word -= kLineWords) {
+    prefetch<false>(reinterpret_cast<uint64_t>(from + word + kSmallWords - 2));
+    prefetch<true>(reinterpret_cast<uint64_t>(to + word + kPrefetchedWords));
+  }
 }
 
 }  // namespace
@@ -77,7 +87,7 @@ class Collector::Loop {
   [[gnu::always_inline]] void run_alone() {
     Value** pending = self_.pending_;
     size_t fuel = self_.fuel_;
-    for (; fuel > 0 && !is_odd(pending[-1]); --fuel) step(pending, self_.old_.top, self_.old_.end);
+    for (; fuel > 0 && !is_odd(pending[-1]); --fuel) step(pending, self_.old_.top, self_.old_.end, nullptr);
     self_.pending_ = pending;
     self_.fuel_ = fuel;
   }
@@ -91,7 +101,7 @@ class Collector::Loop {
     size_t fuel = self_.fuel_;
     for (Lane* lane = first; fuel > 0;) {
       if (Value** pending = lane->pending; pending != lane->floor) [[likely]] {
-        step(pending, lane->top, lane->end);
+        step(pending, lane->top, lane->end, lane);
         lane->pending = pending;
         --fuel;
       } else if (!is_odd(self_.pending_[-1])) {
@@ -112,7 +122,7 @@ class Collector::Loop {
     prefetch_object(load_relaxed(slot->bits));
   }
 
-  [[gnu::always_inline]] void step(Value**& pending, uint64_t*& old_top, uint64_t*& old_end) {
+  [[gnu::always_inline]] void step(Value**& pending, uint64_t*& old_top, uint64_t*& old_end, Lane* lane) {
     Value* const slot = *--pending;
     for (Value value{load(slot->bits)}; !value.is_immediate();) {
       uint64_t* const from = value.object();
@@ -136,6 +146,11 @@ class Collector::Loop {
         }
         if (old_end - old_top < static_cast<ptrdiff_t>(words + kSmallWords)) [[unlikely]]
           refill(self_, old_top, old_end);
+        if (kShared && words > kLineWords && std::exchange(lane->put_off, slot) != slot) [[unlikely]] {
+          prefetch_rest(from, old_top, words);
+          ++pending;
+          return;
+        }
         const bool is_slot_young = is_young(reinterpret_cast<uint64_t>(slot));
         const bool lingers = is_slot_young & (value.bits / Spaces::kPartBytes == lingering_part_) &
                              is_of(self_.lingering_kinds_, header);
