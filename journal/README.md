@@ -52,6 +52,7 @@ plan that was written before the code, and is not in the repository. `git show H
 | [Baseline](baseline.md) | The commit that later ones are measured against, and what the measurements taught |
 | [Thunks between threads](thunks-between-threads.md) | Claiming without a locked instruction, asking the owner to wake, and pausing in a convoy |
 | [Parallel collector](parallel-collector.md) | Stopping together, leaving dense chunks in place, and the size of shared nurseries |
+| [Large heaps](large-heaps.md) | Packed keys, pages that are touched ahead, and room that a heap earns |
 | [A node's threads](node-threads.md) | The loop stops the evaluators for protocol work, and three rivals that were no faster |
 | [Sparks on threads](sparks-on-threads.md) | An ordered queue for each thread, an allowance for sparks that do not pay, and the long tail |
 | [Segments](segments.md) | Large evaluated data is packed once, and bought with waits |

@@ -1,6 +1,6 @@
 # Tuning the local collector
 
-This is about one thread, and an old space that was copied whole. `parallel-collector.md` has what changed since.
+This is about one thread, and an old space that was copied whole. `parallel-collector.md` and [large-heaps.md](large-heaps.md) have what changed since.
 
 Once the optimiser worked, collection was a quarter of the time of prover and schedules, and 30 to 45% for connect,
 typable and large sorts. `code-generation.md` says how times were compared on a noisy machine. Bytes copied are exact, so
