@@ -200,6 +200,7 @@ std::string GlobalHeap::lend(std::span<const Value> thunks, const net::Peer& bor
   const PeerId to = tables.links.id_of(borrower);
   parts_->meet(to);
   tables.links.flush(to);
+  tables.findings.exchange().hurry();
   parts_->own_results.cut_finished();
   ByteWriter out;
   out.byte(kWireVersion);

@@ -45,9 +45,11 @@ struct Tables {
     const Entry entry = trees.is_empty() ? kNoEntry : directory.find(object);
     return entry != kNoEntry && trees.has(directory.address(entry));
   }
-  // Whether an evaluated object should travel as thunks, from which the reader makes its own. Only a packet
-  // can hold those.
+  // Whether an evaluated object travels as thunks, and only to whoever asks for it. The rows of a table do
+  // not wait for that.
   bool is_regrown(Value object, PeerId reader) {
+    constexpr size_t kLongestRow = 16 << 10;
+    if (arrays.is_ready(object) && object.header().low() <= kLongestRow) return has_recipe(object);
     return has_recipe(object) || arrays.is_lazy(object, reader);
   }
 

@@ -76,6 +76,7 @@ Duration push_interval(const Push& push) {
 
 ReaderAccount weigh_entries(ReaderAccount account, const EntriesRead& reading) {
   if (const std::optional<uint64_t> any = whim()) return {.wants = *any % 16 != 0};
+  if (reading.lookups == 0 && reading.saved == Duration{} && account.wants) return account;
   account.gain += reading.saved - kFilingCost * static_cast<int64_t>(reading.received) -
                   kMakingCost * static_cast<int64_t>(reading.lookups) -
                   2 * kWordCost * static_cast<int64_t>(reading.received_bytes / sizeof(uint64_t));

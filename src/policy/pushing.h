@@ -41,7 +41,8 @@ struct Push {
 Duration push_interval(const Push& push);
 
 // What the entries that a node was sent have gained it. It wants them until it has lost what it began with,
-// and again once a small share of the time has made up for that.
+// and again once a small share of the time has made up for that. While it looks nothing up, as in a rest, it
+// keeps up with the others, or its next spark would have all their work to repeat.
 struct ReaderAccount {
   Duration gain{};
   bool wants = true;

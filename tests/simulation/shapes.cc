@@ -143,6 +143,13 @@ constexpr std::array kStreams{
     Line{"streams", "unread-huge 6000", 8},
 };
 
+constexpr std::array kCharts{
+    Line{"charts", "rows 18", 8},
+    Line{"charts", "begun 18", 8},
+    Line{"charts", "hot 18", 8},
+    Line{"charts", "error 18", 8},
+};
+
 constexpr std::array kSearches{
     Line{"tsp", "9 1", 8},
     Line{"jobshop", "4 4 2", 8},
@@ -153,6 +160,7 @@ constexpr std::array kSearches{
 std::span<const Line> lines_for(std::string_view text) {
   if (text == "minimise") return kSearches;
   if (text.starts_with("streams")) return kStreams;
+  if (text.starts_with("charts")) return kCharts;
   if (text.starts_with("memos")) return kMemos;
   if (text.starts_with("regions")) return kRegions;
   if (text.starts_with("tables")) return kTables;
@@ -163,7 +171,7 @@ std::filesystem::path main_file(std::string_view folder) {
   const std::filesystem::path source(LAZULI_SOURCE_DIR);
   if (folder == "tangle") return source / "tests/promises/Tangle.hs";
   const bool is_here = folder == "shapes" || folder == "state" || folder == "idioms" || folder == "tables" ||
-                       folder == "regions" || folder == "memos" || folder == "streams";
+                       folder == "regions" || folder == "memos" || folder == "streams" || folder == "charts";
   return source / (is_here ? "tests/simulation" : "bench/workloads") / folder / "Main.hs";
 }
 

@@ -285,7 +285,7 @@ inline void Ahead::visit(Value value) {
   // A cell in a chain has no byte of its own, and a packet must not end at a thunk for want of a byte.
   const bool is_cell = count == 2 && is_leaf(follow(value.pointer(0)));
   bytes_ += least_bytes(value) + (is_cell ? 0 : 1);
-  if (count == 0) return;
+  if (count == 0 || tables_.arrays.is_ready(value)) return;
   if (is_root && extras_taken_ == 0) is_scan_ = plan_.goes_on;
   const bool is_markable = can_mark(value);
   if (!is_root && ((is_markable && has_mark(value.header(), Mark::Surveyed)) || is_known(value))) return;

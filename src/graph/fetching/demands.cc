@@ -345,6 +345,7 @@ void Demands::reply(Id id, Value value, Plan::Roots roots) {
   const PeerId to = demand.peer;
   if (const Time now = tables_.host.now(); demand.is_spark && now - demand.borrowed_at >= kLongSpark)
     write_backs_.push_back({to, demand.fetch.request, {tables_.heap, value}, now + kWriteBackLife});
+  if (demand.is_spark) tables_.findings.exchange().hurry();
   Plan plan = roots == Plan::Roots::Loans
                   ? Plan{.reader = to, .budget_bytes = kFirstPacketBytes, .roots = roots, .lends = true}
                   : demand.plan;

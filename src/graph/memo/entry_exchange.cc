@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMostOutboxBytes = size_t{1} << 20;
 // A change of mind costs a letter to every member, each of which then thinks again.
 constexpr Duration kWeighingInterval = 20ms;
+constexpr size_t kShortLetterBytes = 8 << 10;
+constexpr double kHurriedDelay = 0.25;
 
 }  // namespace
 
@@ -53,7 +55,12 @@ void EntryExchange::on_letter(const net::Peer& from, std::string_view letter) {
     case Subject::kEntries:
       // One that was taken for lost is a member again.
       if (options_.self != options_.root || members_.size() < policy::group_size()) meet(from);
-      if (!in.done()) inbox_.emplace_back(in.rest());
+      if (in.done()) break;
+      if (in.rest().size() > kShortLetterBytes || !inbox_.empty()) {
+        inbox_.emplace_back(in.rest());
+      } else {
+        file(in.rest(), host_.now());
+      }
       break;
     case Subject::kGreeting:
       welcome(from);
@@ -71,9 +78,10 @@ void EntryExchange::on_letter(const net::Peer& from, std::string_view letter) {
 }
 
 void EntryExchange::file(std::string_view batch, Time now) {
-  const WriteOnceTable::Filed filed = table_.file(batch, now + policy::claim_life(now - made_at_));
+  const WriteOnceTable::Filed filed = table_.file(batch, now + claim_life(now));
   read_.received += filed.changes;
   read_.received_bytes += batch.size();
+  has_filed_ = true;
   if (filed.changes > 0) delay_ = policy::next_delay(delay_, filed.changes, filed.contested);
 }
 
@@ -120,7 +128,15 @@ void EntryExchange::weigh(Time now) {
 
 Time EntryExchange::push(Time now) {
   for (const std::string& batch : std::exchange(inbox_, {})) file(batch, now);
-  if (!has_had_use_) return kNever;
+  return has_had_use_ ? send_news(now) : kNever;
+}
+
+void EntryExchange::hurry() {
+  push_at_ = std::min(push_at_, soonest_at_);
+  if (has_had_use_ && has_news_) send_news(host_.now());
+}
+
+Time EntryExchange::send_news(Time now) {
   now_.store(now, std::memory_order_relaxed);
   if (now < push_at_) return has_news_ || owes_shards_ ? push_at_ : kNever;
   weigh(now);
@@ -132,6 +148,8 @@ Time EntryExchange::push(Time now) {
   }
 
   const uint64_t sent_before = counters_.bytes_sent;
+  // Nodes that make nothing repeat nothing.
+  if (!std::exchange(has_filed_, false)) delay_ = policy::next_delay(delay_, 1, 0);
   policy::Push done{.delay = delay_};
   owes_shards_ = false;
   for (auto& [peer, member] : members_) {
@@ -146,7 +164,10 @@ Time EntryExchange::push(Time now) {
     owes_shards_ = owes_shards_ || member.shards_owed > 0;
   }
   done.bytes = counters_.bytes_sent - sent_before;
-  return push_at_ = now + policy::push_interval(done);
+  push_at_ = now + policy::push_interval(done);
+  done.delay = kHurriedDelay;
+  soonest_at_ = now + policy::push_interval(done);
+  return push_at_;
 }
 
 }  // namespace lazuli::graph

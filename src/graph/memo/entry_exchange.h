@@ -50,6 +50,8 @@ class EntryExchange {
   void publish(std::string_view batch);
   // As of the last push().
   [[nodiscard]] Time now() const { return now_.load(std::memory_order_relaxed); }
+  // For a claim that is made then.
+  [[nodiscard]] Duration claim_life(Time time) const { return policy::claim_life(time - made_at_); }
 
   // So many keys have been looked up, and the values that were found have spared this much work.
   void note_use(size_t lookups, Duration saved) {
@@ -71,6 +73,8 @@ class EntryExchange {
   static bool is_farewell(std::string_view letter);
   // At the root: puts a node in a group.
   void welcome(const net::Peer& joiner);
+  // Before a message that lets other nodes build on this one's work: sends its entries now, or very soon.
+  void hurry();
   void leave();
   void on_peer_lost(const net::Peer& peer);
   // Also files what has come, and throws Error if that is malformed. Returns when to call it again, unless
@@ -91,6 +95,7 @@ class EntryExchange {
   [[nodiscard]] uint8_t flags() const;
   void file(std::string_view batch, Time now);
   void meet(const net::Peer& peer);
+  Time send_news(Time now);
   void weigh(Time now);
 
   const Options& options_;
@@ -106,7 +111,7 @@ class EntryExchange {
   std::atomic<bool> has_news_ = false;
   std::atomic<Time> now_{};
 
-  std::vector<std::string> inbox_;  // A letter may come in a pause, and filing it must not prolong that.
+  std::vector<std::string> inbox_;  // A long letter may come in a pause, and must not prolong that.
   absl::btree_map<net::Peer, Member> members_;
   std::vector<net::Peer> last_group_;  // At the root: the group that is filling.
   bool is_first_group_ = true;         // The root is a member of that one only.
@@ -114,12 +119,14 @@ class EntryExchange {
   bool has_had_use_ = false;
   uint8_t told_flags_ = 0;
   bool has_greeted_ = false;
+  bool has_filed_ = false;  // Since it last sent any.
   bool owes_shards_ = false;
   policy::ReaderAccount account_;
   policy::EntriesRead read_;  // Since the last weighing.
   double delay_ = 1;
   Time weighed_at_{};
   Time push_at_{};
+  Time soonest_at_{};
 };
 
 }  // namespace lazuli::graph

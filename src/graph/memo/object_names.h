@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "heap/heap.h"
 #include "memo/digest.h"
@@ -35,20 +36,23 @@ class ObjectNames {
     return (young_.capacity() + old_.capacity()) * sizeof(Map::value_type);
   }
 
-  // Calls `moved` for each name that the collection may have affected, with its object if that lives.
+  // Calls `moved` for each name whose object has moved or died, with that object if it lives.
   template <typename Moved>
   void sweep(const heap::Collector& collector, const Moved& moved) {
-    const Map young = std::exchange(young_, {});
-    const Map old = collector.is_major() ? std::exchange(old_, {}) : Map();
-    old_.reserve(old.size());
-    for (const Map* map : {&old, &young}) {
-      for (const auto& [bits, name] : *map) {
-        Value object{bits};
-        const bool lives = collector.survives(object) && !object.is_immediate();
-        if (lives) add(collector.is_young(object) ? young_ : old_, object, name);
-        moved(name, lives ? std::optional(object) : std::nullopt);
-      }
-    }
+    std::vector<std::pair<Value, Digest>> movers;
+    const auto leaves = [&](const Map::value_type& each) {
+      Value object{each.first};
+      const bool lives = collector.survives(object) && !object.is_immediate();
+      if (lives && object.bits == each.first) return false;
+      if (lives) movers.emplace_back(object, each.second);
+      moved(each.second, lives ? std::optional(object) : std::nullopt);
+      return true;
+    };
+    absl::erase_if(young_, leaves);
+    if (young_.empty()) Map().swap(young_);
+    if (collector.is_major()) absl::erase_if(old_, leaves);
+    for (const auto& [object, name] : movers) add(collector.is_young(object) ? young_ : old_, object, name);
+    if (collector.is_major() && old_.size() < old_.capacity() / 4) old_.rehash(0);
   }
 
  private:

@@ -59,7 +59,7 @@ void SharedTables::empty_outboxes(Shared& shared, Time now) {
   }
   if (made > 0)
     shared.cost = (now - std::exchange(shared.costed_at, now)) * std::ssize(shared.table->outboxes) / made;
-  shared.exchange->note_use(0, shared.cost * read);
+  shared.exchange->note_use(made > 0 ? 1 : 0, shared.cost * read);
   counters_.memo_entries_read += read;
 }
 

@@ -29,7 +29,9 @@ bool leaves_sparks(const Samples& samples) {
 }  // namespace
 
 bool Costs::is_cheap(const Samples& samples, Part part) const {
-  const size_t limit = is_told(samples) ? limit_ + 1 : part == Part::Growth ? limit_.load() : 0;
+  const size_t limit = is_told(samples)                              ? limit_ + 1
+                       : part == Part::Growth || samples.makes_table ? limit_.load()
+                                                                     : 0;
   return !leaves_sparks(samples) && samples.runs >= kLeastRuns && are_few(samples.over[limit], samples.runs);
 }
 
@@ -57,6 +59,7 @@ void Costs::add(CodeNumber code, const Samples& samples) {
   known.cost = known.cost / fading + samples.cost;
   known.elapsed = known.elapsed / fading + samples.elapsed;
   known.has_sparked = known.has_sparked || samples.has_sparked;
+  known.makes_table = known.makes_table || samples.makes_table;
   for (const auto& pair : samples.siblings) family_epoch_ += known.siblings.insert(pair).second ? 1 : 0;
   for (const CodeNumber leaf : samples.leaves) {
     if (!known.leaves.insert(leaf).second) continue;
@@ -171,8 +174,10 @@ void Costs::judge_members(Family& family) {
   if (std::exchange(family.epoch, epoch_) == epoch_) return;
   family.judgement = {};
   uint32_t tree_runs = 0;
-  for (const CodeNumber member : family.members)
-    tree_runs += family_of(member).growth == Growth::Tree ? codes_[member].samples.runs : 0;
+  for (const CodeNumber member : family.members) {
+    const Samples& samples = codes_[member].samples;
+    if (family_of(member).growth == Growth::Tree || samples.makes_table) tree_runs += samples.runs;
+  }
   family.has_tree = tree_runs > 0;
   for (const CodeNumber member : family.members) {
     // What a tree's readers hardly ever need would never be judged. If it is dear after all, it overruns.

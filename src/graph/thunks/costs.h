@@ -10,6 +10,7 @@
 // A code that is in its own family grows a structure. If a result ever holds two thunks that lead back to it,
 // that is a tree, whose home cannot guess which way a reader will go. Otherwise it is a stream, which the
 // home can evaluate ahead of all its readers, and which each would have to repeat from where its copy begins.
+// A table whose rows are lazy tables counts as a tree.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -45,6 +46,7 @@ struct Samples {
   uint32_t results = 0;       // That were looked into.
   uint32_t told_results = 0;  // That are worth passing on.
   bool has_sparked = false;
+  bool makes_table = false;  // It has left thunks in an array.
   absl::btree_set<CodeNumber> leaves;
   absl::btree_set<std::pair<CodeNumber, CodeNumber>> siblings;  // Left side by side in one result.
 };

@@ -87,8 +87,8 @@ std::optional<Value> Findings::intercept(Value thunk, Header header) {
     return remote;
   }
   ++own.misses;
-  own.open.push_back({thunk, *key});
-  if (header.low() == dear_code_) tables_.machine.request_yield();
+  own.open.push_back({thunk, *key, exchange_.now()});
+  if (std::ranges::count(dear_codes_, header.low()) > 0) tables_.machine.request_yield();
   return std::nullopt;
 }
 
@@ -98,9 +98,12 @@ bool Findings::is_claimed(Digest key, Time now) {
 
 bool Findings::has_only_claim(Value blackhole, CodeNumber code) {
   const auto claims = claimed_.find(blackhole.header().task());
-  if (tables_.code.at(code).header.low() != dear_code_ || claims == claimed_.end()) return false;
+  if (std::ranges::count(dear_codes_, tables_.code.at(code).header.low()) == 0 || claims == claimed_.end())
+    return false;
   const auto open = std::ranges::find(claims->second, blackhole, &Open::thunk);
-  if (open == claims->second.end()) return false;
+  if (open == claims->second.end() ||
+      tables_.host.now() - open->began > exchange_.claim_life(open->began) / 2)
+    return false;
   const WriteOnceTable::Place place(table_, open->key);
   return place.mark() == 0;
 }
@@ -250,12 +253,12 @@ void Findings::choose_codes() {
 
   Codes codes{};
   most_words_ = 0;
-  const uint32_t was_dear = std::exchange(dear_code_, 0);
+  const Codes were_dear = std::exchange(dear_codes_, {});
   for (size_t i = 0; i < candidates.size(); ++i) {
     codes[i] = tables_.code.at(candidates[i].second).header.low();
-    if (dear_code_ == 0 &&
-        policy::is_claimed_at_once(costs.verdict(candidates[i].second).cost, codes[i] == was_dear))
-      dear_code_ = codes[i];
+    if (policy::is_claimed_at_once(costs.verdict(candidates[i].second).cost,
+                                   std::ranges::count(were_dear, codes[i]) > 0))
+      dear_codes_[i] = codes[i];
     most_words_ = std::max(most_words_, policy::words_worth(costs.verdict(candidates[i].second).elapsed));
   }
   if (!candidates.empty()) cost_ = candidates.front().first;

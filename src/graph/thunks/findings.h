@@ -50,7 +50,8 @@ class Findings : private machine::Interceptor, private heap::Roots {
   // For the variables of a lazy array: the names that they have, or new ones. In a pause.
   std::vector<Digest> names_of(std::span<const Value> objects);
 
-  // Whether it is a dear entry that other nodes would wait for, since none has begun it. In a pause.
+  // Whether it is a dear entry that other nodes would wait for, since none has begun it and its claim is
+  // fresh. In a pause.
   bool has_only_claim(Value blackhole, CodeNumber code);
 
   EntryExchange& exchange() { return exchange_; }
@@ -63,6 +64,7 @@ class Findings : private machine::Interceptor, private heap::Roots {
   struct Open {
     Value thunk;  // Weak.
     Digest key;
+    Time began;  // Or a little earlier.
   };
   struct Wait {
     Value remote;
@@ -109,8 +111,8 @@ class Findings : private machine::Interceptor, private heap::Roots {
 
   absl::btree_set<CodeNumber> shared_;
   Codes codes_{};
-  uint32_t dear_code_ = 0;  // The one of those, if any, that is claimed as it is entered.
-  Duration cost_{};         // Of the dearest.
+  Codes dear_codes_{};  // Those that are claimed as they are entered.
+  Duration cost_{};     // Of the dearest.
   int64_t key_words_ = 0;
   int64_t most_words_ = 0;
   Time choose_at_{};

@@ -222,36 +222,36 @@ LazyArrays::Image LazyArrays::Image::read(ByteReader& in, heap::Heap& heap, size
 }
 
 template <typename Test>
-std::optional<Header> LazyArrays::find_thunk(Value object, const Test& test) {
+bool LazyArrays::has_thunk(Value object, const Test& test) {
   constexpr size_t kProbes = 16;
   const Header header = object.is_immediate() ? Header{} : object.header();
-  if (!kLazyArrays || header.kind() != Kind::Array || header.low() < kLeastLazyArrayLength)
-    return std::nullopt;
+  if (!kLazyArrays || header.kind() != Kind::Array || header.low() < kLeastLazyArrayLength) return false;
   for (size_t probe = 0; probe <= kProbes; ++probe) {
     const Value element = follow(object.pointer(probe * (header.low() - 1) / kProbes));
     const Header code = element.is_evaluated() ? Header{} : element.header();
-    if (code.kind() == Kind::Thunk && test(code)) return code;
+    if (code.kind() == Kind::Thunk && test(code)) return true;
   }
-  return std::nullopt;
+  return false;
 }
 
 bool LazyArrays::is_lazy(Value object, PeerId reader) {
-  return reader != kSelf && find_thunk(object, [&](Header header) {
+  return reader != kSelf && has_thunk(object, [&](Header header) {
            const Costs::Verdict& verdict = verdict_on(tables_, header);
            return !verdict.is_family_judged || verdict.is_repeatable();
          });
 }
 
 bool LazyArrays::is_unjudged(Value object) {
-  return find_thunk(object, [&](Header header) { return !verdict_on(tables_, header).is_judged; })
-      .has_value();
+  return has_thunk(object, [&](Header header) { return !verdict_on(tables_, header).is_judged; });
+}
+
+bool LazyArrays::is_ready(Value object) {
+  return has_thunk(object, [&](Header header) { return verdict_on(tables_, header).is_repeatable(); });
 }
 
 std::optional<LazyArrays::Image> LazyArrays::send(Entry entry, PeerId reader) {
   const Value array = tables_.directory.value(entry);
-  const std::optional<Header> code =
-      find_thunk(array, [&](Header header) { return verdict_on(tables_, header).is_repeatable(); });
-  if (!code || reader == kSelf) return std::nullopt;
+  if (!is_ready(array) || reader == kSelf) return std::nullopt;
 
   Image image;
   scratch_.clear();

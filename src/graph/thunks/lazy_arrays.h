@@ -46,6 +46,8 @@ class LazyArrays {
   bool is_lazy(Value object, PeerId reader);
   // Whether it is a large array with thunks of which too little is known.
   bool is_unjudged(Value object);
+  // Whether it is one whose thunks have been found cheap.
+  bool is_ready(Value object);
   // Gives nothing if it is no array of thunks that the reader may copy. The bytes last until the next call.
   std::optional<Image> send(Entry entry, PeerId reader);
   // Fills the new `array`, once its packet has been read. It is dropped unless it is what `address` stands
@@ -53,9 +55,9 @@ class LazyArrays {
   void receive(Value array, Address address, const Image& image, PeerId sender);
 
  private:
-  // Probes some elements of a large array, and gives the code of a thunk that passes the test.
+  // Probes some elements of a large array for a thunk that passes the test.
   template <typename Test>
-  static std::optional<Header> find_thunk(Value object, const Test& test);
+  static bool has_thunk(Value object, const Test& test);
 
   Tables& tables_;
   ByteWriter scratch_;

@@ -16,8 +16,6 @@ using State = machine::Task::State;
 constexpr int kCheapTimesPerOverrun = 4;
 // For one look, since the process may have been set aside.
 constexpr Duration kMostBlame = 1ms;
-// An entry that only this node has claimed may take so long: half of the life of a claim.
-constexpr Duration kMostClaimedBlame = 25ms;
 // A search visits an object for so much blame, which takes about a tenth as long.
 constexpr Duration kBlamePerObject = 400ns;
 // At one look, of the codes that are in no copy's family.
@@ -97,7 +95,7 @@ void Overruns::step() {
 }
 
 void Overruns::examine(Suspect& suspect) {
-  if (suspect.blame < kMostClaimedBlame && tables_.findings.has_only_claim(suspect.thunk, suspect.code)) {
+  if (tables_.findings.has_only_claim(suspect.thunk, suspect.code)) {
     suspect.due = suspect.blame + allowed_blame(suspect.code);
     return;
   }

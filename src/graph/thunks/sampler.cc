@@ -19,6 +19,7 @@ constexpr Duration kUnseenEventCost = 25ns;  // The part that falls between two 
 constexpr uint32_t kEventsPerRun = 16 << 10;
 constexpr Duration kFullCredit = 2 * kEventsPerRun * kEventCost;
 constexpr int kMostRunsMissed = 8;
+constexpr int kMostCollections = 1;
 constexpr int kWorkPerCredit = 128;
 constexpr Duration kCountInterval = 4ms;
 constexpr uint32_t kRecipesPerCode = 16;  // From one evaluator in one round.
@@ -95,6 +96,8 @@ bool Sampler::begin_run(machine::TaskId task, const uint64_t* hp) {
   watch.frames.back().maker = 1;
   watch.frames.back().first_object = hp;
   if (goes_on) watch.frames.back().began = watch.worked - watch.frames.back().began;
+  if (const Value recipe = watch.unfinished_recipe; goes_on && !recipe.is_immediate())
+    watch.frames.back().recipe = note_recipe(watch, recipe, recipe.header());
   watch.stretches.assign(1, {hp, 1});
   watch.last_event = watch.run_began;
   return true;
@@ -174,22 +177,28 @@ void Sampler::on_entry(Value thunk, Header header, const uint64_t* hp) {
 void Sampler::take_recipe(Watch& watch, Header header) {
   Frame& frame = watch.frames.back();
   if (++watch.recipes_taken[frame.code] > kRecipesPerCode) return;
-  frame.recipe = watch.recipe_words.size();
+  frame.recipe = note_recipe(watch, frame.thunk, header);
+}
+
+size_t Sampler::note_recipe(Watch& watch, Value thunk, Header header) {
+  const size_t start = watch.recipe_words.size();
   watch.recipe_words.push_back(header.bits);
-  watch.recipe_words.insert(watch.recipe_words.end(), frame.thunk.object() + 1,
-                            frame.thunk.object() + header.words());
+  watch.recipe_words.insert(watch.recipe_words.end(), thunk.object() + 1, thunk.object() + header.words());
+  return start;
 }
 
 void Sampler::offer_recipes(Watch& watch) {
-  for (const auto& [start, value] : watch.offers) {
+  const auto make_recipe = [&](size_t start) {
     const Header header{watch.recipe_words[start]};
     const Value recipe = machine_.heap().allocate(header);
     std::copy_n(&watch.recipe_words[start + 1], header.words() - 1, recipe.object() + 1);
-    trees_.offer(recipe, value);
-  }
+    return recipe;
+  };
+  for (const auto& [start, value] : watch.offers) trees_.offer(make_recipe(start), value);
+  if (watch.unfinished && watch.unfinished->recipe != kNoRecipe)
+    watch.unfinished_recipe = make_recipe(std::exchange(watch.unfinished->recipe, kNoRecipe));
   watch.offers.clear();
   watch.recipe_words.clear();
-  if (watch.unfinished) watch.unfinished->recipe = kNoRecipe;
   watch.offers_recipes = watch.offers_recipes && watch.credit > Duration{};
 }
 
@@ -201,8 +210,8 @@ void Sampler::on_update(Value thunk, Value result, const uint64_t* hp) {
     const uint32_t runs = watch.samples[watch.frames.back().code].runs;
     if (runs < kRunsLookedInto || runs % kRunsLookedInto == 0) note_leaves(watch, result, hp);
     const Frame& frame = watch.frames.back();
-    if (frame.recipe != kNoRecipe && frame.cost <= costs_.cheap() && !frame.has_sparked && !is_leaf(result) &&
-        maker_of(watch, result, hp) == frame.maker)
+    if (frame.recipe != kNoRecipe && frame.cost <= 2 * costs_.cheap() && !frame.has_sparked &&
+        !is_leaf(result) && maker_of(watch, result, hp) == frame.maker)
       watch.offers.emplace_back(frame.recipe, result);
     end_frame(watch, true);
   }
@@ -225,6 +234,7 @@ void Sampler::end_frame(Watch& watch, bool has_ended) {
     // The costliest that no other pays for is followed, or else long ones would never be seen to end.
     if (&payer == &watch.frames.front() && (!watch.unfinished || frame.cost > watch.unfinished->cost)) {
       watch.unfinished = frame;
+      watch.unfinished_recipe = {};
       watch.unfinished->began = watch.worked - frame.began;
     }
     return;
@@ -295,8 +305,20 @@ void Sampler::note_leaves(Watch& watch, Value result, const uint64_t* hp) {
         siblings.push_back(code);
       }
     }
+    const size_t before = seen.size();
     for (size_t i = 0; i < std::min(header.pointer_count(), kMaxObjects); ++i)
       see(value.pointer(i), is_variable || header.kind() == Kind::Thunk);
+    if (header.kind() == Kind::Array && !is_variable && seen.size() > before + kMaxSiblings &&
+        !seen.back().value.is_evaluated() && seen.back().value.kind() == Kind::Thunk)
+      samples.makes_table = true;
+  }
+}
+
+void Sampler::trace(heap::Collector& collector) {
+  for (Watch& watch : watches_) {
+    // It may pin what its thunk has read since.
+    if (!watch.unfinished || ++watch.unfinished->collections > kMostCollections) watch.unfinished_recipe = {};
+    collector.trace(watch.unfinished_recipe);
   }
 }
 

@@ -62,6 +62,7 @@ class Sampler : private machine::Sampler, private heap::Roots {
     size_t recipe = kNoRecipe;  // Where in Watch::recipe_words.
     bool has_sparked = false;
     int runs_missed = 0;
+    int collections = 0;
   };
   // The objects from `first_object` up to the next stretch were made by `maker`.
   struct Stretch {
@@ -83,6 +84,7 @@ class Sampler : private machine::Sampler, private heap::Roots {
     uint32_t events = 0;
     const uint64_t* sparks = nullptr;
     std::optional<Frame> unfinished;  // Its thunk is weak. The next runs of its task are watched too.
+    Value unfinished_recipe;
     std::vector<Maker> makers;
     std::vector<Frame> frames;
     std::vector<Stretch> stretches;
@@ -101,6 +103,7 @@ class Sampler : private machine::Sampler, private heap::Roots {
   void end_run() override;
   void after_run(machine::TaskId task, bool has_yielded) override;
 
+  void trace(heap::Collector& collector) override;
   void sweep(heap::Collector& collector) override;
 
   void install();
@@ -114,6 +117,7 @@ class Sampler : private machine::Sampler, private heap::Roots {
                           int64_t& found_left);
   void note_leaves(Watch& watch, Value result, const uint64_t* hp);
   void take_recipe(Watch& watch, Header header);
+  static size_t note_recipe(Watch& watch, Value thunk, Header header);
   void offer_recipes(Watch& watch);
   void follow_main(machine::TaskId task, Duration took);
 

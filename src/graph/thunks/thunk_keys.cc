@@ -1,6 +1,8 @@
 #include "graph/thunks/thunk_keys.h"
 
 #include <algorithm>
+#include <bit>
+#include <climits>
 #include <utility>
 
 #include "code/snapshot.h"
@@ -13,10 +15,10 @@ namespace {
 constexpr size_t kWordsPerThunk = 256;
 constexpr size_t kWordsPerFunction = 2048;
 // A larger variable is probably shared by many thunks.
-constexpr int64_t kOwnWords = 48;
+constexpr size_t kOwnWords = 48;
 
-// The low byte of the first word of a value that is no immediate.
-enum Form : uint8_t { kName, kCode, kData, kEnclosing };
+// The low byte of the first word of a value that is no immediate. That of data is its Kind.
+enum Form : uint8_t { kName = 0x10, kCode, kEnclosing };
 
 }  // namespace
 
@@ -53,7 +55,7 @@ bool ThunkKeys::put_fields(const uint64_t* words, Header header) {
 template <bool (ThunkKeys::*kPutField)(Value)>
 bool ThunkKeys::put_data(Value data) {
   const Header header = data.header();
-  if (!put(kData) || !put(header.unmarked().bits)) return false;
+  if (!put(std::rotl(header.unmarked().bits, CHAR_BIT))) return false;
   if (header.kind() != Kind::Bytes) return put_fields<kPutField>(data.object() + 1, header);
   return std::all_of(data.object() + 1, data.object() + header.words(),
                      [&](uint64_t word) { return put(word); });
@@ -74,7 +76,12 @@ bool ThunkKeys::put_variable(Value value) {
   if (end.is_immediate() || !is_data(end)) return put_value(value);
   Known& known = known_[end.bits % known_.size()];
   if (known.bits != end.bits) {
-    if (is_small_value(end, kOwnWords)) return put_contents(end);
+    const size_t begin = words_.size();
+    const size_t most_words = std::exchange(most_words_, begin + kOwnWords);
+    const bool is_own = put_contents(end);
+    most_words_ = most_words;
+    if (is_own) return words_.size() < most_words_;
+    words_.resize(begin);
     known = {end.bits, digest_of([&] { return is_small_value(end, kWordsPerThunk) && put_contents(end); })};
   }
   return known.digest ? put_name(*known.digest) : put_value(value);
@@ -82,7 +89,7 @@ bool ThunkKeys::put_variable(Value value) {
 
 bool ThunkKeys::put_contents(Value value) {
   value = follow(value);
-  return value.is_immediate() ? put(value.bits) : put_data<&ThunkKeys::put_contents>(value);
+  return value.is_immediate() ? put(value.bits) : is_data(value) && put_data<&ThunkKeys::put_contents>(value);
 }
 
 bool ThunkKeys::put_value(Value value) {

@@ -12,7 +12,7 @@ Switch kRecipes{"tree-recipes", true};
 
 // A reader repeats what the home has done since. This bounds that for the first one, and the rest repeat no
 // more than the first.
-constexpr Duration kUnsentLife = 250ms;
+constexpr Duration kUnsentLife = 1s;
 constexpr size_t kMostTrees = 1024;
 
 }  // namespace

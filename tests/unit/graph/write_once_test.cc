@@ -68,6 +68,21 @@ TEST(WriteOnceTable, DropsEntriesToStayWithinItsLimit) {
   EXPECT_EQ(table.bytes(), 0);
 }
 
+TEST(WriteOnceTable, KeepsItsValuesAndMarksAsItSplitsIntoShards) {
+  memo::Budget budget{64 * kMiB};
+  WriteOnceTable table(budget, WriteOnceTable::Marks::kOwn, 0);
+  WriteOnceTable::Place(table, key(0)).set_mark(77);
+  table.file(entry(1, "longer than a word"), {});
+  EXPECT_LT(sizeof table + table.bytes(), 512);
+  for (int number = 2; number < 400'000; ++number) table.file(entry(number, "v"), {});
+  table.tidy();
+  EXPECT_EQ(WriteOnceTable::Place(table, key(0)).mark(), 77);
+  EXPECT_EQ(value_at(table, 1), "longer than a word");
+  for (int number = 2; number < 400'000; ++number) ASSERT_EQ(value_at(table, number), "v");
+  table.clear();
+  EXPECT_EQ(budget.bytes, 0);
+}
+
 TEST(WriteOnceTable, FilesNothingMoreIfNobodyThinsIt) {
   memo::Budget budget{kMiB};
   WriteOnceTable table(budget, kClaims, 0);
@@ -236,6 +251,18 @@ TEST_F(Exchanges, EntriesGoStraightToEveryMemberAndALateOneCatchesUp) {
   EXPECT_EQ(value_at(second.table, 1), "value");
   EXPECT_EQ(root.counters.bytes_sent, root_bytes);
   EXPECT_EQ(value_at(join().table, 1), "value");
+}
+
+TEST_F(Exchanges, ANodeWithoutWorkKeepsUp) {
+  Node& sender = join();
+  Node& idle = join();
+  const std::string value(2000, 'v');
+  for (int number = 0; number < 20'000; ++number) {
+    sender.exchange.publish(entry(number, value));
+    if (number % 20 == 0) pass(5ms);
+  }
+  pass(100ms);
+  EXPECT_EQ(value_at(idle.table, 19'999), value);
 }
 
 TEST_F(Exchanges, AnEntryIsSentToNoMoreThanAGroup) {

@@ -1,0 +1,33 @@
+// How shared lazy tables move, checked in virtual time.
+#include <gtest/gtest.h>
+
+#include "simulation/trial.h"
+
+namespace lazuli::simulation {
+namespace {
+
+store::Stats run(const std::string& name, int size) {
+  const Program program =
+      Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/charts/Main.hs", {name, std::to_string(size)});
+  Trial trial(program, 4, 1ms);
+  trial.finish();
+  EXPECT_EQ(trial.answer(), program.evaluate());
+  EXPECT_GT(trial.stats().sparks_stolen(), 0);
+  return trial.stats();
+}
+
+TEST(Laziness, ATableOfLazyRowsTravelsAsItsRecipe) {
+  const store::Stats stats = run("rows", 60);
+  EXPECT_GT(store::counter(stats, "trees_sent"), 0);
+  EXPECT_LT(store::counter(stats, "thunks_copied"), 100);
+  EXPECT_GT(store::counter(stats, "findings_read"), 1000);
+}
+
+TEST(Laziness, RowsWithoutARecipeTravelTogether) {
+  const store::Stats stats = run("begun", 100);
+  EXPECT_GT(store::counter(stats, "thunks_copied"), 30'000);
+  EXPECT_LT(stats.fetch_round_trips(), 100);
+}
+
+}  // namespace
+}  // namespace lazuli::simulation
