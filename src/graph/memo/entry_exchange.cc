@@ -43,8 +43,10 @@ void EntryExchange::send(const net::Peer& to, Subject subject, std::string_view 
   host_.send(to, std::move(letter), net::Priority::kUrgent);
 }
 
-bool EntryExchange::is_farewell(std::string_view letter) {
-  return static_cast<Subject>(ByteReader(letter).byte()) == Subject::kFarewell;
+bool EntryExchange::is_invitation(std::string_view letter) {
+  ByteReader in(letter);
+  const auto subject = static_cast<Subject>(in.byte());
+  return subject == Subject::kEntries ? (in.byte() & kHasUse) != 0 : subject != Subject::kFarewell;
 }
 
 void EntryExchange::on_letter(const net::Peer& from, std::string_view letter) {

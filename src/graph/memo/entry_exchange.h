@@ -70,7 +70,8 @@ class EntryExchange {
   [[nodiscard]] bool is_active() const;
   // These two take a letter without its heading, and throw Error on malformed input.
   void on_letter(const net::Peer& from, std::string_view letter);
-  static bool is_farewell(std::string_view letter);
+  // If a node without the table answered any other, two that have no use for it could revive it in turn.
+  static bool is_invitation(std::string_view letter);
   // At the root: puts a node in a group.
   void welcome(const net::Peer& joiner);
   // Before a message that lets other nodes build on this one's work: sends its entries now, or very soon.

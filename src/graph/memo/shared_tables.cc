@@ -5,6 +5,12 @@
 #include <utility>
 
 namespace lazuli::graph {
+namespace {
+
+// Between two visits to all the tables, of which there may be thousands.
+constexpr Duration kRestPerTable = 2us;
+
+}  // namespace
 
 SharedTables::SharedTables(const Options& options, Host& host, Counters& counters, memo::Service& service)
     : options_(options), host_(host), counters_(counters), service_(service) {
@@ -39,7 +45,7 @@ SharedTables::Shared& SharedTables::share(std::string_view name) {
 void SharedTables::on_letter(const net::Peer& from, std::string_view letter) {
   ByteReader in(letter.substr(1));
   const std::string_view name = in.sized();
-  if (has(memo::number_in(name)) || !EntryExchange::is_farewell(in.rest()))
+  if (has(memo::number_in(name)) || EntryExchange::is_invitation(in.rest()))
     share(name).exchange->on_letter(from, in.rest());
 }
 
@@ -74,10 +80,14 @@ Time SharedTables::push(Time now) {
     shared.exchange->set_use(shared.table->is_held);
     if (const Time next = shared.exchange->push(now); next != kNever) push_at_ += next - now;
   }
-  return push_at_ == now ? kNever : push_at_;
+  const bool has_sent = push_at_ != now;
+  push_at_ += kRestPerTable * (std::ssize(shared_) - 1);
+  return has_sent ? push_at_ : kNever;
 }
 
 void SharedTables::drop_unheld() {
+  if (shared_.empty() || host_.now() < drop_at_) return;
+  drop_at_ = host_.now() + kRestPerTable * std::ssize(shared_);
   absl::erase_if(shared_, [&](const auto& each) {
     const Shared& shared = each.second;
     if (shared.table->is_held || shared.exchange->is_used_elsewhere()) return false;

@@ -50,6 +50,7 @@ class SharedTables {
   std::vector<net::Peer> nodes_;
   absl::btree_map<uint64_t, Shared> shared_;
   Time push_at_{};
+  Time drop_at_{};
 };
 
 }  // namespace lazuli::graph
