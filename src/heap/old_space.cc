@@ -59,8 +59,12 @@ uint64_t* OldSpace::allocate_elsewhere(Buffer& buffer, size_t words) {
   }
   const std::scoped_lock lock(mutex_);
   words = round_up(words + kSmallWords, kRunStepWords);
-  const Words room = scraps_.add(take(words, nullptr));
-  scraps_.remove(room);
+  Words room = take(words, nullptr);
+  // A copy must not start in a condemned chunk, whose fate it would share.
+  if (condemned_.empty()) {
+    room = scraps_.add(room);
+    scraps_.remove(room);
+  }
   release(room.subspan(words));
   return runs_.emplace_back(Run{room.first(words), State::Large}).words.data();
 }

@@ -128,6 +128,25 @@ TEST(Heap, AnObjectThatStaysInPlaceCanBeSubstituted) {
   EXPECT_EQ(second.get().pointer(1).pointer(0), Value::small_word(2));
 }
 
+// The second is put just after the first, in a chunk whose objects are being marked.
+TEST(Heap, ALargeArrayThatAMajorCollectionHasMovedIsTracedByTheNext) {
+  constexpr Header kArray = Header::of_length(Kind::Array, OldSpace::kLargeWords);
+  Heap heap({.nursery_bytes = size_t{4} << 20});
+  const auto make = [&] {
+    const Value array = heap.allocate(kArray);
+    std::ranges::fill(array.pointers(), pair(heap, {}, {}));
+    return Handle(heap, array);
+  };
+  const Handle first = make();
+  heap.collect(true);
+  heap.collect(true);
+  const Handle second = make();
+  for (int i = 0; i < 4; ++i) {
+    heap.collect(true);
+    ASSERT_EQ(heap.statistics().live_bytes, 2 * (kArray.words() + kPair.words()) * sizeof(Value)) << i;
+  }
+}
+
 TEST(Heap, ShortArraysAndStringsKeepTheirItemsAndThenStayInPlace) {
   constexpr size_t kCount = 40'000;
   const auto text = [](size_t i) { return std::string(i % 270, static_cast<char>(i)); };
