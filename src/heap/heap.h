@@ -162,7 +162,7 @@ class Heap {
   Stock& stock() { return spaces_.old.stock(); }
 
   struct Substitution {
-    Value object;  // Evaluated, with a pointer at least.
+    Value object;  // Evaluated, and of two words at least.
     Value substitute;
   };
   // A major collection, after which every field and weak reference that pointed to one of the objects points

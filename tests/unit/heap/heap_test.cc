@@ -147,6 +147,20 @@ TEST(Heap, ALargeArrayThatAMajorCollectionHasMovedIsTracedByTheNext) {
   }
 }
 
+TEST(Heap, LargeBytesThatAMajorCollectionHasMovedCanBeSubstituted) {
+  const std::string text(OldSpace::kLargeWords * sizeof(Value), 'x');
+  Heap heap({.nursery_bytes = size_t{4} << 20});
+  const Handle first(heap, heap.make_bytes(text));
+  heap.collect(true);
+  heap.collect(true);
+  Handle holder(heap, heap.make_bytes(text));
+  heap.collect(true);
+  heap.collect(true);
+  holder.set(pair(heap, holder.get(), {}));
+  heap.substitute(std::array{Heap::Substitution{holder.get().pointer(0), Value::small_word(7)}});
+  EXPECT_EQ(holder.get().pointer(0), Value::small_word(7));
+}
+
 TEST(Heap, ShortArraysAndStringsKeepTheirItemsAndThenStayInPlace) {
   constexpr size_t kCount = 40'000;
   const auto text = [](size_t i) { return std::string(i % 270, static_cast<char>(i)); };
