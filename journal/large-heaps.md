@@ -63,7 +63,7 @@ Filling a new array four words at a turn took 2% off twelve programs, and 10% of
 ## Still to do
 
 1. **A fifth of the time.** That target is missed. `bfs` at depth 28 with 256 shards has 10.8 GB live, and on eight threads of the busy machine 31 of its 67 s were collections.
-   Tracing took 0.47 samples for each of the program's own, and first touches 0.31.
+   Tracing took 0.47 samples for each of the program's own, and first touches 0.31. At depth 29, with 12 GB live on 32 idle cores, collections took 12.0 of 27.6 s.
    A map that is built by insertions has most of its copied paths promoted once it outgrows the nursery. Building `IntMap.fromListWith` in bulk, as `IntSet.fromList` now is, would save those.
 2. **One long list** is traced by one thread (`carmichael`, `kolakoski`, `listing`, and the sequential stretches of `qap`). A collection could note some cells of it. The next would
    have all threads find, without marking, which of those leads to which, and then start from all that the first live one leads to.
