@@ -83,18 +83,53 @@ The middle columns are one run a cell, include changes to scheduling and snapsho
 The exchange of unboxed arrays takes 3.6 to 4.4 s, about 6% of the link. Half of its processor time is the kernel's, mostly for new pages.
 
 **Sheets are gone.** Of 64 workloads at `medium` on 4x2, only `bsynth` and `bufferedtext` still bought a part. Neither took measurably longer without them, though `bufferedtext` waits more often. 1615b844 has them.
-**Segments stay.** Fourteen of the 64 make some, for lazy inputs and dense graphs, and regions have no answer to those yet.
+Segments went later: see `segments-and-purses.md`.
 
 More wrong guesses:
 
 - **Keeping the free pages of earlier rounds** would save clearing them. No gain showed, so it was taken out. Nor did ageing the cache by the growth of regions gain anything.
 - **`detach` falls back on segments because of placeholders.** Its inputs have thunks and blackholes. Letting a graph repeat 65,536 objects that had been sent did not help it, and made rounds over one DAG three times as slow, since each way into it was sealed in full.
 
+## Waits in a row
+
+A trace of every wait (`predict --verbose`, 8x4) showed that readers mostly lose by waiting several times in a row, each time for a node that is collecting or sealing: 1 to 12 ms, on a link of 0.3.
+The figures are single runs of `predict` on a crowded machine, unless they say otherwise. Its counts are more to be trusted than its seconds.
+
+| Cause | Change | By itself |
+| --- | --- | --- |
+| A reader of an exchange waited for a root, then for its column, in each round | An open names its columns, and a node buys last round's columns as it hears of outboxes | `rotations`: 5,560 waits to 2,400, and 453 MB to 605, with leads |
+| A wait for one piece of another's map bought the whole family | Leads, and only regions whose root has been reached are bought whole | `polycubes`: 1,700 MB to 584, and 3,200 waits to 9,900 |
+| A wait for the root of an outbox earned nothing, so a family in debt stayed so | It earns | `resetword 24 1`: 43,000 waits to 20,000, with changes to scheduling |
+| The array of an `IntMap` or `HashMap` was taken for an outbox, emptied, and decoded twice | It is not | `powersums`, shortened: 1.63 s to 1.35, and 476 MB to 1,160 |
+| Graphs of which half had been sent were declined, and went in packets. Seals of overlapping inputs were interleaved, so none could mention another | Sixteen old objects for each new one; seals end in order; a lead brings the commons | `samegame`: 23.9 s for a beam of 6,000, and then 3.75 for one of 4,000, together with the rows above and with walking its inputs at the lender |
+| Vertices were kept in a hash table | An index by address | `jobshop` at `medium` on 4x4: 7.9 s of sealing to 3.1 |
+| The elements of a list whose tail is first are left in reverse | The frontier is turned round, and extras grow to 1,024 | 39,000 round trips to 160, on real processes |
+
+Not measured alone: sealing the halves of a tree apart, sealing while idle, a glance at familiar results, collecting for regions' sake after 96 MB and not 16, and keeping freed pages.
+
+### Rooflines
+
+| Measure | Estimated limit | Now | What is between |
+| --- | --- | --- | --- |
+| Sealing, objects a second a thread | About 100 million in order; 3 million if each misses the cache | A tree 38 million, a list's cells 25, a narrow DAG 11, a random graph 2.7 | A graph is begun as a tree first |
+| Decoding | First touches of pages, which cost over a second a gigabyte here: about 30 million | 20, 13 (of two objects each), 28 and 9 million | Each piece costs a reference, a route and an entry |
+| An exchange of unboxed arrays | Each byte is copied 16 times and encrypted, about 3 ns, so half of the link needs two of a node's four cores | Not timed on an idle machine | New pages for each seal, arrival and decoding |
+| A round of 64 sparks of 2 ms | Four round trips | 38, of which two wait for data | Uneven steals |
+
+The first two rows are `moving` on a busy machine.
+
+More wrong guesses:
+
+- **The newest region that mentions a base can keep it.** Its home may keep the base only through the reader. Only a region of the base's own home takes over.
+- **A column that has not been read since the last purchase is no longer wanted.** Outboxes are heard of one at a time, while tasks are still queued.
+- **An array could move by ranges.** Compiled code indexes an unboxed array without a check, so a part of one cannot be absent. It would take either a fault handler that can suspend a task, or a test on every read.
+
 ## Next
 
-1. `endgame` makes 120,000 regions of 6 kB. The root stops to pack 6,561 mentions for each node in each round, and the nodes' own processes spend 8 ns on each byte. Make one region of a result's short arrays, and declare an array of references as a region.
-2. Pauses are still 16 to 28% at the root. For `detach` they are packing loans (three measures of each, 1.3 ms a loan), weighing inputs, and unpacking. Merely stopping the evaluators takes 0.4 s of `rotations`.
-3. Let a reader's waits have the home evaluate a lazy structure whole, and then declare it. Decode graphs in slices. Then delete segments and their accounts.
-4. Serve sealed bytes during a collection. A consumer now waits out each node's major collections in turn.
-5. Serve long bytes from the heap, and receive them into it. They are copied at least five times, into new pages.
-6. Split the seal of a large tree between threads, and decode ahead of a single reader.
+1. `resetword` and `endgame` pay about 25 µs for each result and reader, spread evenly over cache misses: a card, a hold, a manifest and a seal each. Make one region of all the small results of one write-back.
+2. The root's pauses are still 20 to 30% where rounds are short: packing heads for each reader, measuring loans, and weighing inputs. A list of results that is still being made cannot be a region.
+3. Serve sealed bytes during a collection. It needs a second ring, and a thread that stamps epochs.
+4. Serve long bytes from the heap, and receive them into it.
+5. A mention takes 33 bytes and an address. `polycubes` hands on a million of them.
+6. Send a graph while it is being sealed, and decode it in slices.
+7. Chains in packets and the order `Spine` serve only lazy data now. Measure the streams without them.
