@@ -40,7 +40,9 @@ Plan Planner::plan(PeerId asker, const Fetch& fetch, Entry entry) {
   // The neighbours of a thunk are likely to be thunks too, and small.
   const bool is_thunk = entry != kNoEntry && !tables_.directory.has(entry, Flag::Copy);
   if (is_thunk)
-    plan.spare_bytes = fetch.is_first ? kInputSpareBytes : std::min(plan.budget_bytes, 2 * kFirstPacketBytes);
+    plan.spare_bytes = plan.lends       ? plan.budget_bytes
+                       : fetch.is_first ? kInputSpareBytes
+                                        : std::min(plan.budget_bytes, 2 * kFirstPacketBytes);
   return plan;
 }
 
@@ -54,7 +56,7 @@ void Planner::set_budgets(Plan& plan, const Fetch& fetch, Entry entry) {
       std::clamp(tables_.links.window_bytes(plan.reader), kMinWindowBytes, kMaxPacketBytes), most_bytes);
   const bool is_depth_first = fetch.order == Order::DepthFirst;
   // A spark reads most of an input that is its alone.
-  const size_t least_bytes = plan.lends && is_depth_first ? kLargePacketBytes : 0;
+  const size_t least_bytes = plan.lends && is_depth_first ? kMinWindowBytes : 0;
   plan.budget_bytes = std::min(std::max(fetch.budget_bytes, least_bytes), window_bytes);
   plan.total_bytes = fetch.goes_on ? plan.budget_bytes : window_bytes;
 

@@ -254,7 +254,7 @@ void Packer::put_extras(std::span<const Address> extras) {
       continue;
     plan_.resends =
         resends || (directory.is_reader(entry, plan_.reader) && !directory.has(entry, Flag::Visited));
-    limit_ = private_limit_ = plan_.goes_on ? end : std::min(end, writer_.size() + each_bytes);
+    limit_ = private_limit_ = plan_.goes_on || plan_.lends ? end : std::min(end, writer_.size() + each_bytes);
     if (cut_heads({&value, 1}) && tables_.options.packet_bytes == 0)
       limit_ = private_limit_ = writer_.size() + kLargePacketBytes;
     writer_.start_extra(address);

@@ -23,13 +23,7 @@ Value Unpacker::unpack_reply(ByteReader& in, PeerId sender, Value route) {
 
 std::span<const Value> Unpacker::unpack_sparks(ByteReader& in, PeerId sender) {
   has_sparks_ = true;
-  leads_.clear();
   unpack(in, sender, {});
-  // So many whole regions are likely to be the shards of all the sparks.
-  const auto is_root = [](const Lead& lead) { return lead.piece == piece::kRoot; };
-  if (std::cmp_greater(std::ranges::count_if(leads_, is_root), kInputsPerSpark * roots_.size()))
-    std::erase_if(leads_, is_root);
-  tables_.regions.note_leads(leads_);
   yield_.frontier.bytes = 0;
   yield_.frontier.is_input = yield_.frontier.is_common = true;
   return roots_;
@@ -43,6 +37,7 @@ void Unpacker::unpack(ByteReader& in, PeerId sender, Value route) {
   in_ = &in;
   sender_ = sender;
   numbered_.clear();
+  leads_.clear();
   lazy_arrays_.clear();
   recipes_.clear();
   branches_.clear();
@@ -60,6 +55,12 @@ void Unpacker::unpack(ByteReader& in, PeerId sender, Value route) {
     tables_.arrays.receive(array, address, image, sender);
   for (const auto& [thunk, address] : recipes_) tables_.trees.receive(thunk, address, sender);
   for (const auto& [name, stand_in] : branches_) tables_.branches.take(name, stand_in);
+  // So many whole regions are likely to be the shards of all the sparks.
+  const auto is_root = [](const Lead& lead) { return lead.piece == piece::kRoot; };
+  if (!has_sparks_ ||
+      std::cmp_greater(std::ranges::count_if(leads_, is_root), kInputsPerSpark * roots_.size()))
+    std::erase_if(leads_, is_root);
+  tables_.regions.note_leads(leads_);
   if (number != 0) tables_.links.add(sender, Item::Acknowledge).varint(number);
 }
 
@@ -250,8 +251,7 @@ Value Unpacker::read_region(Place place) {
   const Value value = take_mention(tables_, mention, sender_, positions_.route_to(place.parent, place.field));
   if (value.is_evaluated()) mentions_.note_sighting(value, place);
   yield_.is_partial = yield_.is_partial || mention.label.address.origin == sender_;
-  if (has_sparks_ && !value.is_evaluated())
-    leads_.push_back({mention.label.address, mention.piece, mention.span});
+  if (!value.is_evaluated()) leads_.push_back({mention.label.address, mention.piece, mention.span});
   // The next loan is likely to mention it too.
   if (has_sparks_ && !value.is_immediate() && (mention.is_held || mention.piece == piece::kRoot))
     tables_.directory.cache(tables_.directory.name(value));

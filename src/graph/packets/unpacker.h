@@ -67,7 +67,7 @@ class Unpacker {
   size_t packet_bytes_ = 0;
   PeerId sender_ = kNoPeer;
   bool has_sparks_ = false;
-  std::vector<Lead> leads_;  // Of those sparks.
+  std::vector<Lead> leads_;
   PacketReader reader_{tables_.links, tables_.code, tables_.heap};
   Walk walk_;  // A frame's note is twice its object's position, plus 1 on the spine.
   Scratch<Value> numbered_;

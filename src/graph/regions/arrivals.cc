@@ -32,7 +32,9 @@ void Arrivals::decode() {
 
   const heap::Heap& heap = regions_.heap();
   Region* region = regions_.find(arrival.address);
-  if (region == nullptr || heap.old_bytes() > heap.limit_bytes() / 2) return;
+  if (region == nullptr || !region->supply.family->is_read_through ||
+      heap.old_bytes() > heap.limit_bytes() / 2)
+    return;
   const uint32_t root = region->manifest().pieces - 1;
   for (const uint32_t end = std::min(root, arrival.next + kPiecesPerSlice); arrival.next < end;
        ++arrival.next) {

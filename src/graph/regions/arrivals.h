@@ -1,5 +1,6 @@
-// The large trees that have been bought whole, which idle evaluators decode ahead of their reader. So one
-// task that reads many results has all of its node's threads decode them. Thread-safe under heap access.
+// The large trees that have been bought whole, which idle evaluators decode ahead of their reader, if it has
+// read most of the others of their family. So one task that reads many results has all of its node's threads
+// decode them. Thread-safe under heap access.
 //
 // Only weak cells lead to the objects, so a major collection takes back what nobody has come to.
 #pragma once

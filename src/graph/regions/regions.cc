@@ -37,11 +37,12 @@ std::optional<Value> own_exit(const Region& region, uint32_t number) {
   return region.card.pointer(Card::kOutlets).pointer(region.manifest().bases.size() + number);
 }
 
-// What has been decoded ahead counts once a task comes to the region, if such regions are mostly read.
+// What has been decoded ahead counts once a task comes to the region.
 void note_reading(Family& family, const Reference& reference, uint64_t bytes) {
   Region& region = reference.region();
   const bool is_root = reference.piece == piece::kRoot;
-  if (is_root && 2 * family.read_bytes > family.entered_bytes) bytes += region.unread_bytes.exchange(0);
+  if (is_root) family.is_read_through = 4 * family.read_bytes > 3 * family.entered_bytes;
+  if (is_root) bytes += region.unread_bytes.exchange(0);
   if (is_root) family.entered_bytes += region.manifest().bytes;
   family.read_bytes.fetch_add(bytes, std::memory_order_relaxed);
   if (!reference.is_column && !(is_root && region.label.column != kNoColumn)) return;

@@ -18,7 +18,7 @@ class Region;
 
 inline constexpr uint32_t kNoColumn = UINT32_MAX;
 
-// A reference that a task has been handed, to what is not here: by a loan, or by a piece of another region.
+// A reference that a task has been handed, to what is not here: by a packet, or by a piece of another region.
 struct Lead {
   static constexpr size_t kMostKept = size_t{1} << 16;
 
@@ -52,6 +52,7 @@ struct Family {
       members;  // Those that have yet to be bought whole, in the order in which it heard of them.
   std::atomic<uint64_t> read_bytes = 0;
   std::atomic<uint64_t> entered_bytes = 0;             // Of the regions whose roots have been read.
+  std::atomic<bool> is_read_through = false;           // Those have been, mostly.
   uint64_t earning_bytes = 0;                          // Of worth_bytes(), so many have earned.
   std::array<std::atomic<uint32_t>, 1024> readings{};  // Of columns, by the low bits of the index.
   std::atomic<uint64_t> all_readings = 0;
