@@ -105,7 +105,9 @@ The figures are single runs of `predict` on a crowded machine, unless they say o
 | Vertices were kept in a hash table | An index by address | `jobshop` at `medium` on 4x4: 7.9 s of sealing to 3.1 |
 | The elements of a list whose tail is first are left in reverse | The frontier is turned round, and extras grow to 1,024 | 39,000 round trips to 160, on real processes |
 
-Not measured alone: sealing the halves of a tree apart, sealing while idle, a glance at familiar results, collecting for regions' sake after 96 MB and not 16, and keeping freed pages.
+Not measured alone: sealing the halves of a tree apart,  a glance at familiar results, collecting for regions' sake after 96 MB and not 16, and keeping freed pages.
+
+Sealing while idle: `metapaths` 3.5 s with it and 3.9 without, `circuits` 4.1 and 4.9, but `powersums` 7.3 and 4.9, in those same noisy runs as below.
 
 ### Rooflines
 
@@ -120,6 +122,9 @@ The first two rows are `moving` on a busy machine.
 
 More wrong guesses:
 
+- **Idle evaluators should decode bought trees ahead of their reader.** It shortened the phase in which the root of `powersums` reads alone. But on an idle 8x4, in single runs on a noisy host, `powersums` took 7.3 s with it
+  and 5.5 without, `metapaths` 3.5 and 3.3, and `circuits` 4.1 and 3.9. Every node touches pages for objects that nobody reads. 679fa3e3 has it.
+- **A spark's own lazy input should go whole, up to 1 MB.** In those runs `polycubes` took 11.2 s so, and 7.9 without. `predict` gave 6.9 and 7.4. The same commit has it.
 - **The newest region that mentions a base can keep it.** Its home may keep the base only through the reader. Only a region of the base's own home takes over.
 - **A column that has not been read since the last purchase is no longer wanted.** Outboxes are heard of one at a time, while tasks are still queued.
 - **An array could move by ranges.** Compiled code indexes an unboxed array without a check, so a part of one cannot be absent. It would take either a fault handler that can suspend a task, or a test on every read.

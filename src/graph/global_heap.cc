@@ -390,14 +390,7 @@ void GlobalHeap::on_idle() {
 
 bool GlobalHeap::has_seals() const { return parts_->exchange.seals().has_waiting(); }
 
-bool GlobalHeap::has_arrivals() const { return parts_->exchange.arrivals().has_waiting(); }
-
-bool GlobalHeap::seal() {
-  if (has_seals()) return parts_->exchange.seals().run();
-  parts_->exchange.arrivals().decode();
-  parts_->tables.heap.safe_point();
-  return false;
-}
+bool GlobalHeap::seal() { return parts_->exchange.seals().run(); }
 
 bool GlobalHeap::stream() {
   const std::scoped_lock lock(parts_->tables.outside_pause);

@@ -97,11 +97,9 @@ class GlobalHeap {
   // An evaluator has nothing to do. It needs no pause, and stream() may then be due.
   void on_idle();
   // Whether a region waits to be sealed. Its readers wait too, so that comes before any slice. Any evaluator
-  // may call these three, and only the last needs Access.
+  // may call these two, and the first needs no Access.
   [[nodiscard]] bool has_seals() const;
-  // Whether there is something to decode ahead, for an evaluator without a task.
-  [[nodiscard]] bool has_arrivals() const;
-  // Does a slice of a seal, or else of that, and passes safe points. Returns whether stream() is due.
+  // Does a slice of one, and passes safe points. Returns whether stream() is due.
   bool seal();
 
   // Collections that only look for garbage take a share of the processor, not of the clock.

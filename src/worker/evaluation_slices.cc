@@ -10,7 +10,7 @@ Time Evaluation::next_work(Time now) {
   if (heap::this_evaluator() == 0 && is_streaming_) return kNever;
   if (!may_run_) return kNever;
   const Time next = scheduler_.next_work(now);
-  return global_heap_.has_arrivals() || machine_.heap().stock().wants_touch() ? now : next;
+  return machine_.heap().stock().wants_touch() ? now : next;
 }
 
 void Evaluation::seal(Time& now) {
@@ -29,8 +29,7 @@ void Evaluation::seal(Time& now) {
 }
 
 void Evaluation::run(Time& now) {
-  if (global_heap_.has_seals() || (global_heap_.has_arrivals() && scheduler_.next_work(now) > now))
-    return seal(now);
+  if (global_heap_.has_seals()) return seal(now);
   if (heap::Stock& stock = machine_.heap().stock();
       stock.wants_touch() && scheduler_.next_work(now) > now && stock.touch())
     now = context_.clock.read(now);

@@ -1,7 +1,5 @@
 #include "graph/packets/packer.h"
 
-#include "base/switch.h"
-
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
 
@@ -12,8 +10,6 @@
 
 namespace lazuli::graph {
 namespace {
-
-Switch kOwnInputs{"own-inputs", true};
 
 // An array cannot be cut, so its elements get room of their own.
 constexpr size_t kElementBytes = 32;
@@ -136,18 +132,6 @@ bool Packer::cut_heads(std::span<const Value> roots) {
   return std::ranges::count_if(roots, is_lazy) == 0;
 }
 
-// What is left of a spark's own thunks may cost a round trip each. A kind whose inputs have been too large is
-// measured ever more seldom.
-bool Packer::fits_own_input(std::span<const Value> roots) {
-  const Value spark = follow(roots.front());
-  if (!kOwnInputs || plan_.roots != Plan::Roots::Sparks || spark.is_evaluated()) return false;
-  uint64_t& misfits = misfits_[spark.header().low()];
-  const bool fits = std::has_single_bit(misfits + 1) &&
-                    measure_.fits(roots, plan_.reader, Measure::Scope::Private, kMaxPacketBytes);
-  misfits = fits ? 0 : misfits + 1;
-  return fits;
-}
-
 void Packer::set_limits(std::span<const Value> roots) {
   const size_t fixed_bytes = tables_.options.packet_bytes;
   limit_ = private_limit_ = fixed_bytes != 0 ? fixed_bytes : plan_.budget_bytes;
@@ -173,8 +157,6 @@ void Packer::set_limits(std::span<const Value> roots) {
     plan_.order = Order::DepthFirst;
   } else if (fits(Measure::Scope::Private)) {
     private_limit_ = whole_limit;
-  } else if (fits_own_input(roots)) {
-    private_limit_ = 4 * kMaxPacketBytes;
   } else {
     private_limit_ = roots.size() * kHeadBytesPerRoot;
     if (!plan_.lends) limit_ = std::min(limit_, private_limit_);

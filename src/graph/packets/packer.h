@@ -102,7 +102,6 @@ class Packer {
   };
 
   bool cut_heads(std::span<const Value> roots);
-  bool fits_own_input(std::span<const Value> roots);
   void set_limits(std::span<const Value> roots);
   bool put_names();
   void finish(size_t sparks);
@@ -154,7 +153,6 @@ class Packer {
   size_t cuts_ = 0;     // Evaluated objects that found no room, outside large arrays.
   size_t regions_ = 0;  // Mentions of them.
   std::array<Value, 16> last_variables_;
-  absl::flat_hash_map<uint32_t, uint64_t> misfits_;  // By the code of a spark: loans since one last fitted.
   std::vector<Entry> brought_;
   bool has_left_bytes_ = false;  // So a second mention of bytes may not find them there.
   bool names_bulk_ = false;      // It calls something known that is still on its way.

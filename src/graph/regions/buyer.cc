@@ -5,13 +5,10 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/switch.h"
 #include "policy/credit.h"
 
 namespace lazuli::graph {
 namespace {
-
-Switch kHabits{"habits", true};
 
 // What one family may have asked for and not yet decoded.
 constexpr size_t kMostCreditBytes = size_t{32} << 20;
@@ -261,7 +258,7 @@ void Buyer::buy_habits(Family& family) {
                         family.members.end());
   if (fresh.empty()) return;
   family.habit_serial = serial_of(fresh.back());
-  if (!family.is_crossed || !kHabits) return;
+  if (!family.is_crossed) return;
   for (Family::Habit& habit : family.habits) {
     if (const uint32_t readings = family.readings_of(habit.column); readings != habit.readings)
       habit = {habit.column, readings, family.all_readings};
@@ -525,7 +522,6 @@ void Buyer::on_pieces(ByteReader& in, PeerId from, Address address) {
     region->supply.is_asked[index] = false;
   }
   expect(*region, -answers);
-  if (answers > 0 && region->is_whole()) arrivals_.add(*region);
 }
 
 // What was on its way is asked for again by whoever still wants it.

@@ -15,7 +15,6 @@
 #include <cstdint>
 #include <vector>
 
-#include "graph/regions/arrivals.h"
 #include "graph/regions/protocol.h"
 #include "graph/tables.h"
 
@@ -23,8 +22,7 @@ namespace lazuli::graph {
 
 class Buyer {
  public:
-  Buyer(Tables& tables, RegionPost& post, Arrivals& arrivals)
-      : tables_(tables), post_(post), arrivals_(arrivals) {}
+  Buyer(Tables& tables, RegionPost& post) : tables_(tables), post_(post) {}
 
   // These two need a pause.
 
@@ -94,7 +92,6 @@ class Buyer {
 
   Tables& tables_;
   RegionPost& post_;
-  Arrivals& arrivals_;
   std::vector<Wait> waits_;
   std::vector<Exit> exits_;
   std::vector<Address> relayed_;  // Regions for which a relay may have been asked.

@@ -37,7 +37,8 @@ size_t walk_spine(Value value, const Visit& visit) {
         return 0;  // The right edge of a tree ends in a leaf.
       }
     }
-    if (++objects > most_objects || !visit(object, objects)) return 0;
+    ++objects;
+    if (objects > most_objects || !visit(object, objects)) return 0;
   }
   return 2 * objects >= kLeastColumns ? objects : 0;
 }

@@ -1,6 +1,6 @@
 // Both sides of the protocol of regions, as the global heap drives them. See protocol.h.
 //
-// Thread safety: it is the loop's, but for seals() and arrivals(). Only step() and Buyer::want() need a
+// Thread safety: it is the loop's, but for seals(). Only step() and Buyer::want() need a
 // pause.
 #pragma once
 
@@ -30,15 +30,13 @@ class RegionExchange {
   }
 
   Seals& seals() { return seals_; }
-  Arrivals& arrivals() { return arrivals_; }
   Buyer& buyer() { return buyer_; }
 
  private:
   Tables& tables_;
   RegionPost post_{tables_.links, tables_.host, tables_.regions.sizes().message_bytes};
   Seals seals_{tables_.regions, tables_.counters};
-  Arrivals arrivals_{tables_.regions};
-  Buyer buyer_{tables_, post_, arrivals_};
+  Buyer buyer_{tables_, post_};
   RegionServer server_{tables_, post_, buyer_, seals_};
 };
 

@@ -133,7 +133,6 @@ class Region {
     return piece == piece::kRoot ? manifest_.pieces - 1 : piece;
   }
   [[nodiscard]] uint64_t mean_piece_bytes() const { return manifest_.bytes / manifest_.pieces; }
-  [[nodiscard]] bool is_whole() const { return pieces_here_ == manifest_.pieces; }
   // A large tree is mostly kept and probed. A list or a column is mostly read once.
   [[nodiscard]] bool is_table() const {
     constexpr uint32_t kLeastPieces = 32;
@@ -174,11 +173,10 @@ class Region {
   bool is_headless = false;       // Likewise: a packet does not copy its top. See Note [Heads].
   // These four are for its home. See Note [Outboxes].
   bool is_outbox = false;
-  bool is_unasked = false;         // It was sealed before anybody asked, and nobody has since.
-  bool is_self_contained = false;  // Decoding it here needs no route, whatever is lost.
-  StandIns stand_ins;              // What an outbox's mentions of other regions stood for, to make it so.
-  std::atomic<uint64_t> unread_bytes = 0;  // That have been decoded ahead.
-  std::atomic<bool> is_due = false;     // A task has been woken to decode it, so its bytes are not dropped.
+  bool is_unasked = false;           // It was sealed before anybody asked, and nobody has since.
+  bool is_self_contained = false;    // Decoding it here needs no route, whatever is lost.
+  StandIns stand_ins;                // What an outbox's mentions of other regions stood for, to make it so.
+  std::atomic<bool> is_due = false;  // A task has been woken to decode it, so its bytes are not dropped.
   std::atomic<bool> is_rooted = false;  // This node has had a reference to its root, or soon will.
   std::atomic<bool> is_rest = false;    // The seal of another region has left it over.
   std::atomic<bool> is_cut_off = false;
@@ -208,7 +206,6 @@ class Region {
   std::atomic<Value> root_;
   Manifest manifest_;
   std::vector<Slot> slots_;
-  uint32_t pieces_here_ = 0;
   std::vector<PieceBlock> blocks_;
   std::optional<PieceBlock> unfinished_;
   uint32_t unfinished_piece_ = 0;

@@ -37,13 +37,9 @@ std::optional<Value> own_exit(const Region& region, uint32_t number) {
   return region.card.pointer(Card::kOutlets).pointer(region.manifest().bases.size() + number);
 }
 
-// What has been decoded ahead counts once a task comes to the region.
 void note_reading(Family& family, const Reference& reference, uint64_t bytes) {
   Region& region = reference.region();
   const bool is_root = reference.piece == piece::kRoot;
-  if (is_root) family.is_read_through = 4 * family.read_bytes > 3 * family.entered_bytes;
-  if (is_root) bytes += region.unread_bytes.exchange(0);
-  if (is_root) family.entered_bytes += region.manifest().bytes;
   family.read_bytes.fetch_add(bytes, std::memory_order_relaxed);
   if (!reference.is_column && !(is_root && region.label.column != kNoColumn)) return;
   ++family.readings_of(region.column_of(reference.piece));
@@ -123,15 +119,8 @@ std::optional<Value> Regions::decode(Value remote, const Reference& reference) {
     spdlog::warn("{}", error.what());
     return std::nullopt;
   }
-  if (remote.is_immediate() && decoder.has_made_references()) return std::nullopt;
   const size_t length = piece::prefix_at(bytes).length;
-  if (Family* family = region.supply.family) {
-    if (remote.is_immediate() && region.object(piece::kRoot).is_immediate()) {
-      region.unread_bytes += length;
-    } else {
-      note_reading(*family, reference, length);
-    }
-  }
+  if (Family* family = region.supply.family) note_reading(*family, reference, length);
   if (region.is_due) region.is_due = false;
   note_leads(decoder.leads());
   for (const auto& [piece, object] : decoder.others()) origins_.fill({&region, piece}, object, false);
@@ -143,10 +132,6 @@ std::optional<Value> Regions::decode(Value remote, const Reference& reference) {
   if (is_root && object == value && !region.is_own())
     tables_.heap.write(reference.card.pointer(Card::kRoute), route_of(reference));
   return object;
-}
-
-bool Regions::decode_ahead(Region& region, uint32_t piece) {
-  return !region.object(piece).is_immediate() || decode({}, {.card = region.card, .piece = piece});
 }
 
 Value Regions::route_of(const Reference& reference) {

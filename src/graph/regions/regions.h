@@ -61,8 +61,6 @@ class Regions : public machine::Opener {
 
   // Decodes a reference's piece, if that is here.
   bool open(Value remote) override;
-  // Returns false unless it is here, and so are the objects of all that it mentions.
-  bool decode_ahead(Region& region, uint32_t piece);
   // Gives a region's name to an evaluated object that can have an origin. Gives nothing if memory is short,
   // or if the last seals of its family were declined.
   Origin declare(Value object, uint32_t family, uint64_t estimate_bytes, uint32_t column = kNoColumn,
@@ -152,7 +150,6 @@ class Regions : public machine::Opener {
   Region& add(const Region::Label& label);
   // Gives the reference itself unless its piece is here.
   Value value_of(Value remote);
-  // `remote` is an immediate if nothing has entered it.
   std::optional<Value> decode(Value remote, const Reference& reference);
 
   Tables& tables_;

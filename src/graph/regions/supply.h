@@ -51,8 +51,6 @@ struct Family {
   std::vector<Region*>
       members;  // Those that have yet to be bought whole, in the order in which it heard of them.
   std::atomic<uint64_t> read_bytes = 0;
-  std::atomic<uint64_t> entered_bytes = 0;             // Of the regions whose roots have been read.
-  std::atomic<bool> is_read_through = false;           // Those have been, mostly.
   uint64_t earning_bytes = 0;                          // Of worth_bytes(), so many have earned.
   std::array<std::atomic<uint32_t>, 1024> readings{};  // Of columns, by the low bits of the index.
   std::atomic<uint64_t> all_readings = 0;

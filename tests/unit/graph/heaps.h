@@ -131,10 +131,10 @@ class Heaps {
         const std::vector<uint64_t> woken = node->machine.take_woken();
         for (const uint64_t token : woken) node->graph.on_woken(token);
         const Time start = lazuli::now();
-        const bool has_more = node->graph.step(now_) <= now_ ||
-                              (!node->is_sealing_held &&
-                               (node->graph.seal() || node->graph.has_seals() || node->graph.has_arrivals() ||
-                                node->graph.stream() || node->graph.is_streaming()));
+        const bool has_more =
+            node->graph.step(now_) <= now_ ||
+            (!node->is_sealing_held && (node->graph.seal() || node->graph.has_seals() ||
+                                        node->graph.stream() || node->graph.is_streaming()));
         node->busy += lazuli::now() - start;
         is_busy = is_busy || has_more || !woken.empty() || !queue_.empty();
       }

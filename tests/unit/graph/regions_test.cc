@@ -181,17 +181,6 @@ TEST(Regions, ResultsThatAreReadWholeComeBeforeTheyAreNeeded) {
   EXPECT_LT(counters(heaps[0]).fetch_round_trips, kResults / 10);
 }
 
-TEST(Regions, LargeTreesAreDecodedAheadOfTheirReader) {
-  RegionHeaps heaps(2);
-  std::vector<heap::Handle> results;
-  for (int i = 0; i < 4; ++i) results.push_back(result(heaps, 1, tree(heaps[1], 16)));
-  for (int i = 0; i < 3; ++i) ASSERT_EQ(sum(heaps[0], results[i].get()), 1 << 16);
-  const uint64_t before = heaps[0].machine.heap().old_bytes();
-  heaps[0].is_sealing_held = true;
-  ASSERT_EQ(sum(heaps[0], results[3].get()), 1 << 16);
-  EXPECT_LT(heaps[0].machine.heap().old_bytes() - before, 100'000);
-}
-
 TEST(Regions, ResultsThatAreNotReadStayWhereTheyWereMade) {
   constexpr int kResults = 200;
   RegionHeaps heaps(2);
