@@ -97,7 +97,7 @@ The figures are single runs of `predict` on a crowded machine, unless they say o
 
 | Cause | Change | By itself |
 | --- | --- | --- |
-| A reader of an exchange waited for a root, then for its column, in each round | An open names its columns, and a node buys last round's columns as it hears of outboxes | `rotations`: 5,560 waits to 2,400, and 453 MB to 605, with leads |
+| A reader of an exchange waited for a root, then for its column, in each round | An open names its columns, and a node buys last round's columns as it hears of outboxes | `rotations`: 5,560 waits to 2,400, and 453 MB to 605, with leads. On an idle 8x4, 4.9 s to 4.4, which is within the noise |
 | A wait for one piece of another's map bought the whole family | Leads, and only regions whose root has been reached are bought whole | `polycubes`: 1,700 MB to 584, and 3,200 waits to 9,900 |
 | A wait for the root of an outbox earned nothing, so a family in debt stayed so | It earns | `resetword 24 1`: 43,000 waits to 20,000, with changes to scheduling |
 | The array of an `IntMap` or `HashMap` was taken for an outbox, emptied, and decoded twice | It is not | `powersums`, shortened: 1.63 s to 1.35, and 476 MB to 1,160 |
@@ -123,7 +123,8 @@ The first two rows are `moving` on a busy machine.
 More wrong guesses:
 
 - **Idle evaluators should decode bought trees ahead of their reader.** It shortened the phase in which the root of `powersums` reads alone. But on an idle 8x4, in single runs on a noisy host, `powersums` took 7.3 s with it
-  and 5.5 without, `metapaths` 3.5 and 3.3, and `circuits` 4.1 and 3.9. Every node touches pages for objects that nobody reads. 679fa3e3 has it.
+  and 5.5 without, `metapaths` 3.5 and 3.3, and `circuits` 4.1 and 3.9. Every node touches pages for objects that nobody reads. Kept to families that are read through, it gained 3 to 5% on
+  `powersums` and `polycubes`, which is within the noise. 679fa3e3 has it.
 - **A spark's own lazy input should go whole, up to 1 MB.** In those runs `polycubes` took 11.2 s so, and 7.9 without. `predict` gave 6.9 and 7.4. The same commit has it.
 - **The newest region that mentions a base can keep it.** Its home may keep the base only through the reader. Only a region of the base's own home takes over.
 - **A column that has not been read since the last purchase is no longer wanted.** Outboxes are heard of one at a time, while tasks are still queued.
