@@ -22,7 +22,6 @@
 #include "graph/repair/cycles.h"
 #include "graph/spill/deposits.h"
 #include "graph/tables.h"
-#include "graph/thunks/families.h"
 #include "graph/thunks/overruns.h"
 #include "machine/spill/baler.h"
 
@@ -129,8 +128,6 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
     case Item::Release:
       collection.note_release();
       return tables.holds.release(from, tables.links.read_address(in, from));
-    case Item::Family:
-      return on_family(tables, in, from);
     case Item::Tree:
       return tables.trees.on_item(in, from);
     case Item::Deposit:

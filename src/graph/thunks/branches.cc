@@ -4,14 +4,11 @@
 #include <bit>
 #include <ranges>
 
-#include "base/switch.h"
 #include "graph/repair/paths.h"
 #include "graph/tables.h"
 
 namespace lazuli::graph {
 namespace {
-
-Switch kBranches{"branches", true};
 
 constexpr size_t kTopObjects = 2048;
 constexpr size_t kMostChildren = 64;
@@ -22,7 +19,7 @@ bool is_cell(Value value) {
 
 }  // namespace
 
-bool Branches::are_possible() const { return kBranches && (has_placeholders_ || !tables_.trees.is_empty()); }
+bool Branches::are_possible() const { return has_placeholders_ || !tables_.trees.is_empty(); }
 
 void Branches::start_packet() {
   is_searched_.reset();

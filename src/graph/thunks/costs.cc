@@ -82,11 +82,6 @@ bool Costs::vouch(CodeNumber code) {
   return true;
 }
 
-std::vector<CodeNumber> Costs::leaves(CodeNumber code) {
-  const std::scoped_lock lock(mutex_);
-  return {codes_[code].samples.leaves.begin(), codes_[code].samples.leaves.end()};
-}
-
 std::vector<CodeNumber> Costs::family(CodeNumber code) {
   const std::scoped_lock lock(mutex_);
   return family_of(code).members;

@@ -91,7 +91,6 @@ class Costs {
   }
   // All that the code leaves, directly or not.
   std::vector<CodeNumber> family(CodeNumber code);
-  std::vector<CodeNumber> leaves(CodeNumber code);
   // Whether it is in the family of a copy that has come here, so that other nodes may evaluate the same.
   [[nodiscard]] bool is_repeated(CodeNumber code) const { return codes_[code].is_repeated; }
   // Whether its thunks are entries, so that few are really repeated. See Note [Findings].

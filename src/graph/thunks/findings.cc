@@ -5,15 +5,12 @@
 #include <algorithm>
 #include <mutex>
 
-#include "base/switch.h"
 #include "graph/packets/packet.h"
 #include "graph/tables.h"
 #include "policy/pushing.h"
 
 namespace lazuli::graph {
 namespace {
-
-Switch kClaims{"claims", true};
 
 // Every collection looks at each.
 constexpr size_t kMostClaims = 16 << 10;
@@ -127,7 +124,7 @@ void Findings::after_run(machine::TaskId task) {
   }
   while (!claimed.empty() && close(claimed.back(), true, own.batch)) claimed.pop_back();
   for (const Open& open : own.open) {
-    if (kClaims) own.batch.claim(open.key);
+    own.batch.claim(open.key);
     claimed.push_back(open);
   }
   own.open.clear();

@@ -5,13 +5,10 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/switch.h"
 #include "graph/tables.h"
 
 namespace lazuli::graph {
 namespace {
-
-Switch kForerunners{"forerunners", true};
 
 constexpr size_t kLeastReadBytes = 2048;
 constexpr size_t kLimitPerRunner = 64;
@@ -99,8 +96,8 @@ Forerunners::~Forerunners() { tables_.heap.remove_roots(this); }
 
 void Forerunners::run_ahead(Value list, size_t read_bytes) {
   const heap::Heap& heap = tables_.heap;
-  if (!kForerunners || read_bytes < (tables_.options.packet_bytes == 0 ? kLeastReadBytes : 0) ||
-      is_leaf(list) || list.kind() != Kind::Constructor || list.header().pointers() == 0 ||
+  if (read_bytes < (tables_.options.packet_bytes == 0 ? kLeastReadBytes : 0) || is_leaf(list) ||
+      list.kind() != Kind::Constructor || list.header().pointers() == 0 ||
       heap.old_bytes() > heap.limit_bytes() / 2)
     return;
   size_t steps = 64;

@@ -5,16 +5,12 @@
 #include <algorithm>
 #include <array>
 
-#include "base/switch.h"
 #include "code/snapshot.h"
 #include "graph/memo/entry_values.h"
 #include "graph/tables.h"
-#include "graph/thunks/families.h"
 
 namespace lazuli::graph {
 namespace {
-
-Switch kLazyArrays{"lazy-arrays", true};
 
 // A larger value goes in the packet, where it keeps its sharing.
 constexpr int64_t kInlineWords = 16;
@@ -134,8 +130,8 @@ class ElementWriter {
 
 class ElementReader {
  public:
-  ElementReader(Tables& tables, ByteReader& in, Value variables, PeerId sender)
-      : tables_(tables), in_(in), variables_(variables), sender_(sender) {}
+  ElementReader(Tables& tables, ByteReader& in, Value variables)
+      : tables_(tables), in_(in), variables_(variables) {}
 
   Value read() {
     if (run_ > 0) {
@@ -171,7 +167,7 @@ class ElementReader {
   void read_code() {
     const CodeTable::Code& code = tables_.code.at(in_.varint());
     thunks_.restart(code.header);
-    take_word_for(tables_, code.number, sender_);
+    if (tables_.costs.vouch(code.number)) tables_.sampler.renew_credit();
     tables_.findings.note_shared(code.number);
   }
 
@@ -187,7 +183,6 @@ class ElementReader {
   Tables& tables_;
   ByteReader& in_;
   Value variables_;
-  PeerId sender_;
   Progression thunks_;
   uint64_t run_ = 0;
 };
@@ -225,7 +220,7 @@ template <typename Test>
 bool LazyArrays::has_thunk(Value object, const Test& test) {
   constexpr size_t kProbes = 16;
   const Header header = object.is_immediate() ? Header{} : object.header();
-  if (!kLazyArrays || header.kind() != Kind::Array || header.low() < kLeastLazyArrayLength) return false;
+  if (header.kind() != Kind::Array || header.low() < kLeastLazyArrayLength) return false;
   for (size_t probe = 0; probe <= kProbes; ++probe) {
     const Value element = follow(object.pointer(probe * (header.low() - 1) / kProbes));
     const Header code = element.is_evaluated() ? Header{} : element.header();
@@ -280,7 +275,7 @@ void LazyArrays::receive(Value array, Address address, const Image& image, PeerI
   tables_.thunks.keep({array, address, sender}, is_new);
   if (!is_new) return;
   ByteReader in(image.bytes);
-  ElementReader reader(tables_, in, image.variables, sender);
+  ElementReader reader(tables_, in, image.variables);
   const std::span<Value> elements = array.pointers();
   size_t index = 0;
   const auto read_until = [&](size_t end) {

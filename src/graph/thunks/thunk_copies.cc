@@ -5,21 +5,13 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/switch.h"
 #include "code/snapshot.h"
 #include "graph/tables.h"
-#include "graph/thunks/families.h"
 
 namespace lazuli::graph {
 
-namespace {
-
-Switch kCopies{"thunk-copies", true};
-
-}  // namespace
-
 bool ThunkCopies::suits(Value object, Header header, PeerId reader) {
-  if (!kCopies || header.kind() != Kind::Thunk || reader == kSelf) return false;
+  if (header.kind() != Kind::Thunk || reader == kSelf) return false;
   if (!tables_.costs.verdict(tables_.code.of(header).number).is_copyable()) return false;
   if (tables_.links.peer(reader) != tables_.options.root) return true;
   const std::optional<Snapshot> snapshot = Snapshot::of(object, header);
@@ -79,7 +71,7 @@ void ThunkCopies::on_received(Entry entry, Value thunk, bool is_new, PeerId send
   const Copy copy{thunk, directory.address(entry), sender};
   keep(copy, is_new);
   if (!is_new) return;
-  take_word_for(tables_, tables_.code.of(thunk.header()).number, sender);
+  if (tables_.costs.vouch(tables_.code.of(thunk.header()).number)) tables_.sampler.renew_credit();
   directory.set(entry, Flag::Repeated);
   directory.set(entry, Flag::Shared);
   directory.add_reader(entry, sender);

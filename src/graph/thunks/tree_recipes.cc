@@ -2,13 +2,10 @@
 
 #include <algorithm>
 
-#include "base/switch.h"
 #include "graph/tables.h"
 
 namespace lazuli::graph {
 namespace {
-
-Switch kRecipes{"tree-recipes", true};
 
 // A reader repeats what the home has done since. This bounds that for the first one, and the rest repeat no
 // more than the first.
@@ -23,7 +20,7 @@ TreeRecipes::~TreeRecipes() { tables_.heap.remove_roots(this); }
 
 void TreeRecipes::offer(Value recipe, Value value) {
   const std::scoped_lock lock(mutex_);
-  if (kRecipes && trees_.size() < kMostTrees)
+  if (trees_.size() < kMostTrees)
     trees_.push_back({.value = value, .recipe = recipe, .code = tables_.code.of(recipe.header()).number});
 }
 
