@@ -1,12 +1,5 @@
 // The job's thunks and functions: their numbers on the wire, and how long their thunks take here.
 // Not thread-safe.
-//
-// Note [Chains of thunks]
-// Where a thunk reads a thunk of its own code, as the steps of a transposition do, each link was made for a
-// reader of its own. That matters if they work on data that is elsewhere. The links and their readers look
-// private, but lent with their sparks they make a wave of round trips out of a little work. So their codes
-// are chained: such thunks are evaluated at home, and waiting for each other does not make them expensive. A
-// code that turns out to build anything is lent all the same.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -39,13 +32,11 @@ class CodeTable {
     bool is_sparked = false;  // Its thunks have been lent as sparks, so they are left to the scheduler.
     bool is_shared = false;   // One was lent with a spark, and turned out to be needed elsewhere meanwhile.
     bool is_wanted = false;   // A reader has asked for one of its thunks, or for what lay just above.
-    bool is_chained = false;  // See Note [Chains of thunks].
     bool takes_branches = false;  // See Note [Branches].
     uint64_t loans_without_branches = 0;
     // A bit for each free variable that was new when such a spark was last lent. The others may be shared.
     uint64_t new_variables = 0;
-    uint64_t runs = 0;    // Ahead of a reader.
-    uint64_t builds = 0;  // Those that did more than rearrange a list. Counted only if it is chained.
+    uint64_t runs = 0;  // Ahead of a reader.
     int64_t waits =
         0;             // Those in a row that waited for other work. Each that ends in time makes it negative.
     int64_t left = 0;  // Its thunks that packets have left behind, less those that then went as extras.
@@ -53,13 +44,12 @@ class CodeTable {
     uint32_t refusals = 0;  // Since its cost last fell by much.
     Duration cost{};
 
-    [[nodiscard]] bool stays_home() const { return is_chained && 16 * builds <= runs && cost < kLong; }
-    [[nodiscard]] bool is_lendable() const { return !is_sparked && !is_shared && !stays_home(); }
+    [[nodiscard]] bool is_lendable() const { return !is_sparked && !is_shared; }
     // A reader that goes one way down a tree asks for half of what it is left, at most.
     [[nodiscard]] bool is_read_whole() const { return asked > 0 && 3 * asked >= 2 * left; }
     bool should_try(Duration limit) {
       constexpr uint32_t kFirstRetry = 16;
-      if (is_sparked || cost < limit || stays_home()) return !is_sparked;
+      if (is_sparked || cost < limit) return !is_sparked;
       ++refusals;
       return refusals >= kFirstRetry && std::has_single_bit(refusals);
     }
@@ -90,8 +80,6 @@ class CodeTable {
   [[nodiscard]] const Code& of(Header header) const { return const_cast<CodeTable*>(this)->of(header); }
   void note_wanted(Code& code) { code.is_wanted = has_wanted_ = true; }
   [[nodiscard]] bool has_wanted() const { return has_wanted_; }
-  // Finds out whether the thunk is chained, and returns its code.
-  Code& note_chain(Value thunk);
   // Throws Error.
   Code& at(uint64_t number) {
     if (number >= codes_.size()) throw Error("malformed graph message: the job has no code {}", number);

@@ -158,12 +158,11 @@ bool Ahead::begin_attempt(Value thunk) {
   if ((!is_at_root_ || extras_taken_ > 0) && !may_guess()) return false;
   if (!is_at_root_ && nesting_ > kMaxNesting) time_left_ = 0ns;
   CodeTable::Code& code = tables_.code.of(thunk.header());
-  if (code.runs < kTimedOneIn) tables_.code.note_chain(thunk);
   if (is_at_root_ && extras_taken_ == 0) ++code.asked;
   if (!should_try(thunk, code)) return false;
   if (is_at_root_ && extras_taken_ > 0) --code.left;
   if (!plan_.is_result) tables_.code.note_wanted(code);
-  attempt_ = {thunk, &code, tables_.machine.sparks().created(), tables_.heap.top()};
+  attempt_ = {thunk, &code, tables_.machine.sparks().created()};
   attempt_.is_dear = is_scanned_by_root(code);
   dear_attempts_ += attempt_.is_dear ? 1 : 0;
   const bool is_judged = tables_.costs.verdict(code.number).is_judged;
@@ -223,29 +222,19 @@ void Ahead::end_attempt(bool has_overrun) {
   time_left_ -= attempt_.spent > 0ns ? attempt_.spent : code.cost;
   const Value value = look(tables_.machine, std::exchange(attempt_.thunk, {}));
   if (value.is_evaluated()) code.waits = std::max(std::min<int64_t>(code.waits, 0) - 1, -kMaxWaitCredit);
-  if (code.is_chained && has_built(value)) ++code.builds;
   visit(value);
 }
 
 // A parked thunk can no longer be lent, and what it has yet to do is unknown. Cheap thunks of its code say
-// nothing of that, so a packet stops guessing after a few, unless they were to stay here anyway.
+// nothing of that, so a packet stops guessing after a few.
 void Ahead::note_pinned() {
-  if (!attempt_.code->stays_home() && ++pinned_ > kMostPinned) time_left_ = 0ns;
+  if (++pinned_ > kMostPinned) time_left_ = 0ns;
 }
 
 // A cheap thunk may chance upon a task that has not had its turn. One that makes sparks is surely work.
 bool Ahead::waits_often() {
   CodeTable::Code& code = *attempt_.code;
-  return tables_.machine.sparks().created() != attempt_.sparks_before ||
-         (++code.waits > kFreeWaits && !code.stays_home());
-}
-
-// Whether the attempt's value is more than a cell for something that was there before.
-bool Ahead::has_built(Value value) const {
-  if (!value.is_evaluated() || value.is_immediate()) return false;
-  if (value.header().pointer_count() != 2) return true;
-  const Value element = follow(value.pointer(0));
-  return !element.is_immediate() && element.object() >= attempt_.top && element.object() < tables_.heap.top();
+  return tables_.machine.sparks().created() != attempt_.sparks_before || ++code.waits > kFreeWaits;
 }
 
 bool Ahead::take_extra() {

@@ -43,8 +43,7 @@ class Ahead : private heap::Roots, private machine::Goals {
     Value thunk;
     CodeTable::Code* code = nullptr;  // Null between attempts.
     uint64_t sparks_before = 0;
-    const uint64_t* top = nullptr;  // Of the nursery, at the start.
-    std::optional<Time> since;      // While it is being timed.
+    std::optional<Time> since;  // While it is being timed.
     Duration spent{};
     Duration limit{};
     int yields = 0;
@@ -65,7 +64,6 @@ class Ahead : private heap::Roots, private machine::Goals {
   void stop_clock();
   void end_attempt(bool has_overrun);
   std::optional<Value> take();
-  [[nodiscard]] bool has_built(Value value) const;
   void note_pinned();
   bool waits_often();
   bool take_extra();
