@@ -75,6 +75,7 @@ plan that was written before the code, and is not in the repository. `git show H
 | [Trees as recipes](tree-recipes.md) | A lazy tree travels as the thunk that it grew from, and its values are passed on |
 | [Memo tables](memo-tables.md) | A finished entry is bytes, one under way is a thunk, and a later claim overruns |
 | [Write-once tables](write-once-tables.md) | Nodes push the values of shared cheap thunks straight to each other |
+| [Lazy tables and lists](lazy-tables.md) | Dear entries are claimed at once, lists are made ahead by a task, and what each mechanism is worth |
 | [Sheets](sheets.md) | Fetching the like parts of sibling results together, and what still limits exchanges |
 | [Calling in starved loans](starved-loans.md) | Why the lender uses its recipe and stacks do not move, and what still loses |
 | [Names by birth](names-by-birth.md) | Naming the root's sparks as they are made, and keeping shared tables |

@@ -40,12 +40,13 @@ a trie keeps neighbouring keys together, and a hash does not.
   and that found a second slip on its first run.
 - **Every later claim was set aside.** Each time copies the stack above the entry, so a recursion of 360,000 that four nodes shared took ten times their memory.
 - **Letters as often as possible.** At one letter a member each 0.8 ms, the kernel took a third of a node of one thread. They are now put off until the work that is repeated costs as much.
-- The simulator's observer cannot watch `minimise` across a fault, with or without memo tables, since what its sparks return depends on timing.
+- **Shortening the simulator's programs when seeds timed out.** It hid two defects. A job that ended in `<<loop>>` after a restore was evaluated again from three snapshots, and then from `main`.
+  And a node that changed its mind about entries wrote to every member, each of which then thought again. The programs have their first lengths again.
 
 ## What to do next
 
 1. A lookup is mostly a miss of the cache, and takes over a third of `ones`. Slots are 24 bytes, where a key and a result of one word each would fit in 16. Neighbouring keys could share a line.
 2. Every node files every entry, on its loop's thread. Any evaluator could do that.
 3. Partition entries that are too many for one node, and cost between a message and a round trip.
-4. An empty table takes 3 kB, which nothing can shed. Let a table begin with one shard.
+4. An empty table takes about 300 bytes, which nothing can shed and `eval` does not count.
 5. Groups beyond the first are sent nothing of what was made before they formed.

@@ -63,13 +63,4 @@ and only in the simulator, so it was deleted. `6f603fd2` has it. Claims were not
 - **Claims alone do not order a wavefront.** Two tasks that enter a cell within a round trip of each other stay in step, and each claim arrives after its cell is done.
 - **Judging a value by 100 ns a word.** The first cells of a chart are quick and as large as the later ones, so the whole array was taken for one whose values cannot be pushed.
 
-## What to do next
-
-1. **A tree that moves as data is the largest loss.** `ckronecker` picks subtrees out of its trie into a shared list, so they have no recipe, and readers chase the root's growth. It also happens to
-   `kalah` on a crowded machine, where its recipe is misjudged. Send a branch for any field of a packet, or refuse to move a tree that grows faster than it is packed.
-2. **Streams.** `carmichael` and `kolakoski` are as they were. Give a scanned stream a forcing task on an evaluator at its home, and seal what that has made as regions.
-3. Lend the sparks of a wavefront in small batches. A thief takes a whole diagonal of `chartparse` at once. With 170 words it evaluates a third of its cells twice, since a claim leaves only at the end of a slice.
-4. Measure `claims`, `branches`, `tree-recipes`, `lazy-arrays` and `thunk-copies` by their switches, on programs that they were not tuned on, and delete the losers.
-5. One thread of a node files all its letters, and a lazy array is written afresh for each reader, in a pause. `tardy` loses by the second.
-6. Publish the names that a node gives for want of a key, so that all nodes take the same.
-7. Sparks that read lazy maps crawl near the memory limit. That has not been looked into.
+[Lazy tables and lists](lazy-tables.md) has what was mended afterwards, and what to do next.
