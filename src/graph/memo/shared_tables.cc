@@ -72,7 +72,7 @@ void SharedTables::empty_outboxes(Shared& shared, Time now) {
 Time SharedTables::push(Time now) {
   for (const memo::Service::TablePointer& table : service_.take_newcomers()) share(table->name);
   if (shared_.empty()) return kNever;
-  if (now < push_at_) return push_at_;
+  if (now < push_at_) return has_sent_ ? push_at_ : kNever;
   // They share the link, so their intervals add up.
   push_at_ = now;
   for (auto& [number, shared] : shared_) {
@@ -80,9 +80,9 @@ Time SharedTables::push(Time now) {
     shared.exchange->set_use(shared.table->is_held);
     if (const Time next = shared.exchange->push(now); next != kNever) push_at_ += next - now;
   }
-  const bool has_sent = push_at_ != now;
+  has_sent_ = push_at_ != now;
   push_at_ += kRestPerTable * (std::ssize(shared_) - 1);
-  return has_sent ? push_at_ : kNever;
+  return has_sent_ ? push_at_ : kNever;
 }
 
 void SharedTables::drop_unheld() {

@@ -50,6 +50,7 @@ class SharedTables {
   std::vector<net::Peer> nodes_;
   absl::btree_map<uint64_t, Shared> shared_;
   Time push_at_{};
+  bool has_sent_ = false;  // At the last visit.
   Time drop_at_{};
 };
 
