@@ -20,7 +20,7 @@ constexpr int64_t kInlineWords = 16;
 enum Form : uint8_t {
   kThunk = kFirstFreeForm,  // Of the last one's code.
   kNewCode,                 // varint
-  kRun,                     // varint: so many thunks, each as far from the last as that was from its own
+  kRun,                     // varint: so many thunks; then what each adds to each field of the last.
   kSame,                    // As in the last thunk.
   kVariable,                // varint: its place in Image::variables
 };
@@ -38,10 +38,12 @@ struct Progression {
     header = code;
     std::fill_n(last.begin(), count(), 0);
   }
-  void set(size_t field, uint64_t word) {
+  [[nodiscard]] bool can_count(size_t field, uint64_t next) const {
     const auto is_number = [](uint64_t bits) { return static_cast<uint8_t>(bits) == Value::kSmallWordByte; };
-    const bool counts = field >= header.pointers() || (is_number(word) && is_number(last[field]));
-    steps[field] = counts ? word - last[field] : 0;
+    return field >= header.pointers() || (is_number(next) && is_number(last[field]));
+  }
+  void set(size_t field, uint64_t word) {
+    steps[field] = can_count(field, word) ? word - last[field] : 0;
     last[field] = word;
   }
   [[nodiscard]] bool goes_on_with(const Words& words) const {
@@ -106,6 +108,7 @@ class ElementWriter {
     if (run_ == 0) return;
     out_.byte(kRun);
     out_.varint(std::exchange(run_, 0));
+    for (size_t i = 0; i < thunks_.count(); ++i) out_.signed_varint(static_cast<int64_t>(thunks_.steps[i]));
   }
 
   std::vector<Value> variables;
@@ -144,13 +147,12 @@ class ElementReader {
     if (form == kNewCode) read_code();
     if (form > kRun || thunks_.header.kind() != Kind::Thunk) malformed();
     if (form == kRun) {
-      run_ = in_.varint();
-      if (run_ == 0) malformed();
+      read_run();
       return read();
     }
     for (size_t i = 0; i < thunks_.count(); ++i) {
       const uint64_t last = thunks_.last[i];
-      thunks_.set(i, i < thunks_.header.pointers() ? read_variable(last) : last + in_.signed_varint());
+      thunks_.last[i] = i < thunks_.header.pointers() ? read_variable(last) : last + in_.signed_varint();
     }
     return make_thunk();
   }
@@ -162,6 +164,17 @@ class ElementReader {
     for (size_t i = 0; i < pointers; ++i) tables_.heap.write(thunk.pointer(i), Value{thunks_.last[i]});
     for (size_t i = pointers; i < thunks_.count(); ++i) thunk.object()[1 + i] = thunks_.last[i];
     return thunk;
+  }
+
+  // It cannot tell the steps from the thunks before: what is a number here may be a link to one at the
+  // writer.
+  void read_run() {
+    run_ = in_.varint();
+    if (run_ == 0) malformed();
+    for (size_t i = 0; i < thunks_.count(); ++i) {
+      const uint64_t step = thunks_.steps[i] = in_.signed_varint();
+      if (step != 0 && !thunks_.can_count(i, thunks_.last[i] + step)) malformed();
+    }
   }
 
   void read_code() {
