@@ -44,6 +44,8 @@ The aim of 1,200 lines fewer is missed by far. No mechanism covers another's pro
 
 ## What I got wrong
 
+- **Letting the reader of a run of thunks infer its steps.** A link to a number is a pointer to the writer and a number to the reader, so they disagreed, and answers were wrong.
+  No program of the simulator showed it, probably since its many collections remove links. A tester, a model, found it by reading.
 - **Sparing an entry for 25 ms of work.** Claims lapse by the clock, so a slow node finished what another had begun again. A new program of the simulator showed it in 6 seeds of 200.
 - **Trusting a code's sampled cost.** A sampled run ends early, so `chartparse`'s cells of 2 ms seemed to take 0.1. They were dear only at times, and half were repeated.
 - **A recipe is easily missed.** On crowded cores half of the runs of `probing` lost theirs, to the end of a run or to a few slow samples. One in six still does.
@@ -51,8 +53,9 @@ The aim of 1,200 lines fewer is missed by far. No mechanism covers another's pro
 ## What to do next
 
 1. `probing` is still slower than one node. A round takes 6 to 10 ms under `predict`, of which 2 are work, and a third of its evaluations are repeats. Get its timeline from real processes first. A chunk should go to the node that had it in the last round.
-2. `lemmas` gains nothing. Its root packs 5 MB of a lazy index for each reader, in a pause, at 50 ns a byte. Regions with copies of cheap thunks in them would mend that, and lazy maps too.
+2. `lemmas` gains twice one node's speed at best. Its root packs 5 MB of a lazy index for each reader, in a pause, at 50 ns a byte. Regions with copies of cheap thunks in them would mend that, and lazy maps too.
 3. The root of `chartparse` is stopped for half of the run, partly to unpack results that it also has as entries. A write-back could name a part.
-4. After a restore, nodes do not know that their copies of a lazy array are one.
-5. Without a recipe, `simulate --shapes 'charts hot' --faults none` finished its expensive cell twice in one seed of 400. That has not been looked into.
-6. Subtrees that a shared list picks out of a tree (`ckronecker`) still move as data, and sparks that read lazy maps crawl near the memory limit.
+4. One run of `carmichael` took 7.1 s, with a node stopped for 4.2 of them. Evaluating ahead and starting a forerunner both walk the list in a pause, which may be why.
+5. After a restore, nodes do not know that their copies of a lazy array are one.
+6. Without a recipe, `simulate --shapes 'charts hot' --faults none` finished its expensive cell twice in one seed of 400. That has not been looked into.
+7. Subtrees that a shared list picks out of a tree (`ckronecker`) still move as data, and sparks that read lazy maps crawl near the memory limit.

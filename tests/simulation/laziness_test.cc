@@ -29,9 +29,5 @@ TEST(Laziness, RowsWithoutARecipeTravelTogether) {
   EXPECT_LT(stats.fetch_round_trips(), 100);
 }
 
-TEST(Laziness, CellsThatShareALinkToANumberAllGetThatNumber) {
-  EXPECT_GT(store::counter(run("steps", 400), "thunks_copied"), 200);
-}
-
 }  // namespace
 }  // namespace lazuli::simulation

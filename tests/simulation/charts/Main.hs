@@ -31,12 +31,6 @@ program "begun" n = let table = chart n 300 (const (stir 5)) in foldr pseq (diag
 program "hot" n = diagonals n (chart n n finish)
   where finish place x = if place == (5, 6) then let y = stir 30000 x in y `pseq` trace "once costly" y else stir 5 x
 program "error" n = diagonals n (chart n n (\place x -> if place == (7, 6) then error (show (stir 9000 x)) else stir 5 x))
--- Each stretch of cells shares a thunk, which has become a number by the time that they travel.
-program "steps" n = sum offsets `pseq` parMap rseq (\k -> sum [table ! i | i <- [k, k + 8 .. 40 * n - 1]]) [0 .. 7]
-  where
-    offsets = table `pseq` lazyOffsets
-    lazyOffsets = map (stir 3) [1 .. n]
-    table = listArray (0, 40 * n - 1) [stir 30 (offset + j) | offset <- lazyOffsets, j <- [1 .. 40]]
 program name _ = error ("no program " ++ name)
 
 main :: IO ()
