@@ -139,6 +139,16 @@ std::vector<std::string> explain_idle_part(const wire::Tally& total, const store
                         capacity.threads, noun, meanwhile)};
   }
 
+  // Then the idleness is the scheduler's choice, and no fault of the sparks' number.
+  if (const double share = counter(root, "in_debt_seconds") / stats.run_seconds();
+      share > 5 * kNotable &&
+      (counter(root, "threads") == 1 || idleness.stretch_seconds < 5 * kNotable * stats.run_seconds())) {
+    return {fmt::format(
+        "spreading did not pay, so for {:.0f}% of the run most sparks were kept on one node: moving them and "
+        "their data took longer than running them. Give each more work for its input and result",
+        100 * std::min(share, 1.0))};
+  }
+
   std::vector<std::string> notes;
   // Parts of the capacity. Threads that wait for a shared thunk count twice, if one thread evaluates it.
   double unexplained = idle;
@@ -166,7 +176,8 @@ std::vector<std::string> explain_idle_part(const wire::Tally& total, const store
 // For a job that has lost much of its time to sharing data between nodes.
 void suggest_table(const store::Stats& stats, const Capacity& capacity, std::vector<std::string>& notes) {
   const double lost = (counter(stats, "communicating_seconds") + counter(stats, "waiting_for_data_seconds")) /
-                      capacity.seconds;
+                          capacity.seconds +
+                      counter(stats, "in_debt_seconds") / stats.run_seconds();
   if (counter(stats, "rounds_of_shards") < kLeastRounds || counter(stats, "table_rounds") > 0 ||
       lost < 2 * kNotable)
     return;

@@ -17,6 +17,7 @@ constexpr int kSurchargeParts = 3;
 // Copies also cost their decoding and their collection, which nothing measures.
 constexpr int kWorthPercent = 70;
 
+constexpr Duration kNotableDebt = 20ms;
 constexpr Duration kFetchingPerByte = 40ns;
 constexpr size_t kLeastShardBytes = size_t{8} << 10;
 
@@ -32,6 +33,7 @@ void Debt::on_lent(Duration work, Time now) {
 
 void Debt::book(Duration moved, size_t idle, Time now) {
   const Time from = std::exchange(booked_at_, now);
+  if (debt_ > kNotableDebt) time_in_debt_ += std::min(now - from, kForgivenParts * debt_);
   const Duration aftermath =
       std::max(std::min(now, lent_at_ + aftermath_) - std::max(from, lent_at_), Duration{});
   const Duration cost =

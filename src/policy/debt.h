@@ -26,12 +26,15 @@ class Debt {
   [[nodiscard]] Duration surcharge() const;
   // The least input that should draw a spark, which takes `each`, to another node. 0 stands for any.
   [[nodiscard]] size_t least_drawing_bytes(Duration each, bool is_in_list) const;
+  // For how long the surcharge has been more than a few round trips.
+  [[nodiscard]] Duration time_in_debt() const { return time_in_debt_; }
 
  private:
   void add(Duration loss);
 
   int64_t width_;
   Duration debt_{};
+  Duration time_in_debt_{};
   Time lent_at_;
   Duration aftermath_{};
   // As of the last booking.

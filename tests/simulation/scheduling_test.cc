@@ -105,6 +105,16 @@ TEST(Scheduling, ANodeThatWaitsTakesTheProducers) {
   EXPECT_EQ(trial.answer(), program.evaluate());
 }
 
+// A round takes a few round trips' worth of work, and a dozen round trips if it is spread.
+TEST(Scheduling, ShortRoundsLoseLittleByTryingToSpread) {
+  const Program program = workload("relay", {"16", "400", "200"});
+  const Duration alone = Trial(program, 1).finish();
+  Trial trial(program, 8);
+  EXPECT_LT(trial.finish(), alone * 10 / 9);
+  EXPECT_EQ(trial.answer(), program.evaluate());
+  EXPECT_GT(trial.stats().sparks_stolen(), 0);
+}
+
 Program hands(std::string name) {
   return Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/Hands.hs", {std::move(name)});
 }

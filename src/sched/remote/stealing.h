@@ -90,6 +90,7 @@ class Stealing {
   // Call it after the scheduler has run. Returns when to call it again if nothing else happens.
   Time step(Time now);
 
+  Duration time_in_debt() { return sparing_.debt().time_in_debt(); }
   [[nodiscard]] const Counters& counters() const { return counters_; }
 
  private:
