@@ -82,12 +82,18 @@ std::optional<Duration> Scheduler::expected_time(const Group& group) const {
 }
 
 // The mean of a recursion's sparks says little of one, as that of a list's does. But its maker has been
-// working on the other half.
+// working on the other half. Until one of a list has ended, those that are running show the least.
 Duration Scheduler::likely_time(const Group& group) const {
   constexpr int kLopsidedness = 2;
-  return group.size() > 1
-             ? expected_time(group).value_or(Duration{})
-             : tasks_.ran_since(group.stamp()) / (kLopsidedness * std::max<int64_t>(group.gone(), 1));
+  const bool is_list = group.size() > 1 || (group.is_borrowed() && group.gone() > 0);
+  if (!is_list) return tasks_.ran_since(group.stamp()) / (kLopsidedness * std::max<int64_t>(group.gone(), 1));
+  if (const std::optional<Duration> each = expected_time(group)) return *each;
+  Duration longest{};
+  for (size_t evaluator = 0; evaluator < evaluators_.size(); ++evaluator) {
+    const TaskRecord* task = tasks_.held_by(evaluator);
+    if (task != nullptr && task->grain == group.key()) longest = std::max(longest, task->ran.load());
+  }
+  return longest / kLopsidedness;
 }
 
 Time Scheduler::admission_time() const {
@@ -235,10 +241,12 @@ TaskRecord* Scheduler::look_around(Time now) {
   const bool holds_first =
       held != nullptr && !holds_long && !(outlook.earliest && outlook.earliest->is_before(held->turn_rank()));
   const Rank* first = holds_first ? &held->turn_rank() : (outlook.earliest ? &*outlook.earliest : nullptr);
+  const size_t most_displaced =
+      are_peers_at_work_ && !is_ordered(now) ? 1 : kMaxDisplaced * evaluators_.size();
   // No other node can help with a task that makes no sparks. If all are needed, putting it off might leave it
   // for last.
-  const bool may_displace = outlook.ranked < kMaxDisplaced * evaluators_.size() &&
-                            (!holds_first || held->sparks_made > 0 || is_ordered(now));
+  const bool may_displace =
+      outlook.ranked < most_displaced && (!holds_first || held->sparks_made > 0 || is_ordered(now));
   if ((first == nullptr || may_displace) && admission_time() <= now && tasks_.blocked() < kMaxBlocked) {
     const size_t waiting = tasks_.stalls().first_release(now) > now ? sparks_.size() : 0;
     if (std::optional<Sparks::Taken> spark = find_spark(first, waiting_long, now))
