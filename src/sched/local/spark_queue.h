@@ -85,9 +85,6 @@ class SparkQueue {
   // Adds siblings, in order. `rank` is that of any of them.
   void add(const Rank& rank, std::span<const Spark> siblings, const Origin& origin);
 
-  // Whether the group is just the spark that was added last.
-  [[nodiscard]] bool is_only_newest(const Group& group) const { return &group == last_ && group.size() == 1; }
-
   // A group's first spark has not been entered. The pointer lasts until the next call or collection.
   const Group* earliest();
   // The first group that `accept` takes, among the first few.

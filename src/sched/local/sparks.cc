@@ -8,8 +8,6 @@ namespace lazuli::sched {
 namespace {
 
 constexpr size_t kProbes = 8;
-constexpr Duration kLeastSettling = 500us;
-constexpr Duration kLongestSettling = 20ms;
 
 }  // namespace
 
@@ -56,19 +54,6 @@ void Sparks::add_made(std::span<const machine::Spark> made, const Rank& parent, 
       store.scratch.push_back({made[i].thunk, Rank::step(depth_words, serial + i), made[i].code});
     queue->add(parent.child(depth_words, serial + first), store.scratch, origin);
   }
-  // Its creator often goes on to evaluate the spark's input, as when a list is cut into chunks. If the spark
-  // left at once, the input would go with it, and both nodes would wait for the other.
-  const Grains::Key key{made.back().code, parent.depth_words + made.back().depth_words};
-  const Time now = origin.made_at;
-  const Duration gap = std::exchange(store.newest_key, key) == key ? now - store.newest_made_at : Duration{};
-  store.newest_made_at = now;
-  store.newest_may_leave_at =
-      store.scratch.size() > 1 ? now : now + std::clamp(4 * gap, kLeastSettling, kLongestSettling);
-}
-
-bool Sparks::is_too_new(const Group& group, Time now) const {
-  const Store& store = stores_[group.evaluator()];
-  return now < store.newest_may_leave_at && !group.is_borrowed() && store.queue.is_only_newest(group);
 }
 
 void Sparks::add(const Rank& rank, Value thunk, const SparkQueue::Origin& origin) {

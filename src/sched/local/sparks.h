@@ -94,9 +94,6 @@ class Sparks : private heap::Roots {
       for (const SparkQueue::Spark& spark : store.batch) visit(store.batch_rank, std::span(&spark, 1));
     }
   }
-  // Whether the group is just the spark that its evaluator made last, and that is not ready to leave the
-  // node.
-  [[nodiscard]] bool is_too_new(const Group& group, Time now) const;
   [[nodiscard]] uint64_t wasted() const;
   [[nodiscard]] size_t bytes() const;
 
@@ -112,10 +109,6 @@ class Sparks : private heap::Roots {
     alignas(heap::kCacheLineBytes) std::atomic<size_t> size = 0;
     std::atomic<size_t> bytes = 0;
     SparkQueue queue;
-    // Of the newest spark.
-    Grains::Key newest_key;
-    Time newest_made_at;
-    Time newest_may_leave_at;
 
     // The rest is its evaluator's alone.
     alignas(heap::kCacheLineBytes) std::minstd_rand random;

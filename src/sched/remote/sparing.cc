@@ -137,8 +137,7 @@ bool Sparing::awaits_hands(const Group& group) {
 }
 
 bool Sparing::suits(const Group& group, const Appetite& appetite, Time now) {
-  if (sparks_.is_too_new(group, now) || is_premature(group, now) ||
-      std::ranges::count(appetite.held, group.key()) > 0 ||
+  if (is_premature(group, now) || std::ranges::count(appetite.held, group.key()) > 0 ||
       std::ranges::count(appetite.held, Stalls::any_depth(group.code())) > 0)
     return false;
   const std::optional<Duration> each = scheduler_.expected_time(group);
