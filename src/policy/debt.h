@@ -7,6 +7,7 @@
 // is bounded, and is slowly forgiven, so a job keeps trying at a small cost.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 
 #include "base/time.h"
@@ -22,6 +23,8 @@ class Debt {
   void on_lent(Duration work, Time now);
   // `moved` is all the time that its threads have spent on moving data. So many are `idle` from now on.
   void book(Duration moved, size_t idle, Time now);
+  // The root needs the other nodes' memory, whatever that costs.
+  void forgive() { debt_ = std::min(debt_, Duration{}); }
   // To add to the time that a loan takes.
   [[nodiscard]] Duration surcharge() const;
   // The least input that should draw a spark, which takes `each`, to another node. 0 stands for any.

@@ -153,6 +153,7 @@ class Evaluation : public Work,
   [[nodiscard]] Duration moving_time() const override {
     return timeline_.totals()[Activity::kCommunicating] + collected_for_peers_ * machine_.evaluators();
   }
+  [[nodiscard]] bool is_filling_up() const override { return used_bytes_ > room_bytes_ / 3; }
   void send_about_shards(const net::Peer& to, std::string bytes, net::Priority priority) override;
   void wake_loop() override { context_.node.wake(); }
 

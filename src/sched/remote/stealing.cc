@@ -157,6 +157,7 @@ Time Stealing::step(Time now) {
   if (root_ == self_)
     sparing_.debt().book(host_.moving_time(),
                          host_.has_dealings() ? width - std::min(scheduler_.tasks().ready(), width) : 0, now);
+  if (host_.is_filling_up()) sparing_.debt().forgive();
   wake_for_spare(now);
   scheduler_.set_has_sleepers(!sleepers_.empty() || has_waiters());
   return has_all_work ? kNever : steal(now);

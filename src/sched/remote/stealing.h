@@ -54,6 +54,7 @@ class Stealing {
     [[nodiscard]] virtual bool has_dealings() const = 0;
     // That this node's threads have spent on moving sparks and data, in all.
     [[nodiscard]] virtual Duration moving_time() const = 0;
+    [[nodiscard]] virtual bool is_filling_up() const = 0;
   };
 
   struct Counters {
