@@ -19,6 +19,7 @@ namespace {
 constexpr int kMostBegunCells = 4;
 constexpr Duration kLeastTime = 4ms;
 constexpr Duration kMostTime = 250ms;
+constexpr int kPatienceTimes = 4;  // The task also waits, for data and for collections.
 constexpr int kWorkParts = 16;
 // Sparks that take less for each cell are better off making their own.
 constexpr Duration kWorkPerCell = 1us;
@@ -30,6 +31,8 @@ bool is_cell(Value value) {
          value.header().unmarked() == Header::make(Kind::Constructor, 1, 2);
 }
 
+}  // namespace
+
 // A thunk that holds only numbers is smaller than its list.
 bool is_hand(Value input) {
   if (!is_cell(input)) return false;
@@ -38,8 +41,6 @@ bool is_hand(Value input) {
   return !input.is_evaluated() && input.header().is_thunk() &&
          !std::ranges::all_of(input.pointers(), [](Value variable) { return is_leaf(follow(variable)); });
 }
-
-}  // namespace
 
 class Hands::Walker : public machine::Goals {
  public:
@@ -84,10 +85,12 @@ Hands::Hands(Tables& tables) : tables_(tables), inputs_(tables.heap) { tables_.h
 
 Hands::~Hands() { tables_.heap.remove_roots(this); }
 
+bool Hands::has_hand(Value spark, Value sibling) {
+  return std::ranges::any_of(inputs_.of(spark, sibling), is_hand);
+}
+
 bool Hands::are_due(Value spark, Value sibling) {
-  if (tables_.heap.old_bytes() > tables_.heap.limit_bytes() / 2 ||
-      std::ranges::none_of(inputs_.of(spark, sibling), is_hand))
-    return false;
+  if (tables_.heap.old_bytes() > tables_.heap.limit_bytes() / 2 || !has_hand(spark, sibling)) return false;
   Deals& deals = deals_[spark.header().low()];
   deals.in_vain = deals.last == nullptr || deals.last->cells.empty() ? 1 : deals.in_vain + 1;
   return std::has_single_bit(deals.in_vain);
@@ -103,7 +106,7 @@ void Hands::deal(std::span<const Value> sparks, Duration each) {
   if (deals.last != nullptr) deals.last->stop();
   deals.last = std::make_shared<Walker>(time, std::min(cells, limit_bytes / kLimitBytesPerCell),
                                         limit_bytes / kLimitPerDeal);
-  deals.overdue_at = tables_.host.now() + 2 * time;
+  deals.overdue_at = tables_.host.now() + kPatienceTimes * time;
   for (const Value spark : std::views::reverse(sparks))
     std::ranges::copy_if(inputs_.of(spark, {}), std::back_inserter(deals.last->cells), is_hand);
   spdlog::trace("{} hands are dealt at {:.6f}", deals.last->cells.size(),

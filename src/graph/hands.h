@@ -25,6 +25,8 @@ namespace lazuli::graph {
 
 struct Tables;
 
+bool is_hand(Value input);
+
 class Hands : private heap::Roots {
  public:
   explicit Hands(Tables& tables);
@@ -32,6 +34,7 @@ class Hands : private heap::Roots {
   Hands& operator=(const Hands&) = delete;
   ~Hands() override;
 
+  bool has_hand(Value spark, Value sibling);
   // Whether the spark has a hand that is worth a try. `sibling` is as in Inputs.
   bool are_due(Value spark, Value sibling);
   // `each` is the time of a spark, or zero if that is unknown.

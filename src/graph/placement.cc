@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "graph/hands.h"
 #include "graph/packets/packet.h"
 #include "graph/whereabouts.h"
 #include "policy/placement.h"
@@ -30,6 +31,8 @@ PeerId Placement::place(Value spark, Value sibling, PeerId sender, size_t least_
   next_pending_ = 0;
   size_t here_bytes = least_bytes;
   for (const Value input : inputs_.of(spark, sibling)) {
+    // Its first element says nothing of where the others are.
+    if (is_hand(input)) continue;
     if (input.is_evaluated()) {
       pending_.push_back(input);
     } else {

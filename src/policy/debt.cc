@@ -36,8 +36,9 @@ void Debt::book(Duration moved, size_t idle, Time now) {
   if (debt_ > kNotableDebt) time_in_debt_ += std::min(now - from, kForgivenParts * debt_);
   const Duration aftermath =
       std::max(std::min(now, lent_at_ + aftermath_) - std::max(from, lent_at_), Duration{});
-  const Duration cost =
-      moved - std::exchange(moved_, moved) + aftermath * std::exchange(idle_, static_cast<int64_t>(idle));
+  const Duration moving = moved - std::exchange(moved_, moved);
+  const Duration wait = std::max(aftermath, std::min(moving, now - from));
+  const Duration cost = moving + wait * std::exchange(idle_, static_cast<int64_t>(idle));
   add(cost / width_ - (debt_ > Duration{} ? std::min((now - from) / kForgivenParts, debt_) : Duration{}));
 }
 

@@ -142,6 +142,9 @@ bool Sparing::suits(const Group& group, const Appetite& appetite, Time now) {
     return false;
   const std::optional<Duration> each = scheduler_.expected_time(group);
   if (awaits_hands(group)) return false;
+  // Nothing bounds what a hand costs that could not be dealt.
+  if (debt_.surcharge() > batch_time() && heap_.hands().has_hand(group.thunk(), group.sibling()))
+    return false;
   if (scheduler_.ballast().holds(group, scheduler_.likely_time(group), appetite.kind == Wish::kIdle, now))
     return false;
   switch (appetite.kind) {
