@@ -15,6 +15,8 @@ constexpr size_t kHeadObjects = 256;
 // An input that has more here stays, whatever it has elsewhere.
 constexpr size_t kMostObjects = 4096;
 constexpr size_t kUnknownBytes = kLargePacketBytes;
+// A spark that waits here would follow its reader as a loan.
+constexpr size_t kUnstartedBytes = kMaxPacketBytes;
 
 }  // namespace
 
@@ -113,6 +115,8 @@ size_t Placement::weigh(size_t objects) {
       if (value.is_evaluated()) {
         if (!value.is_immediate() && pending_.size() <= kHeadObjects + kMostObjects)
           pending_.push_back(value);
+      } else if (is_reluctant_ && value.header().is_thunk() && tables_.code.of(value.header()).is_sparked) {
+        bytes += kUnstartedBytes;
       } else if (value.kind() == Kind::Remote) {
         const Placeholder* record = tables_.placeholders.of(value);
         bytes += count(value,

@@ -18,7 +18,7 @@ constexpr int kSurchargeParts = 3;
 constexpr int kWorthPercent = 70;
 
 constexpr Duration kNotableDebt = 20ms;
-constexpr Duration kFetchingPerByte = 40ns;
+constexpr Duration kFetchingPerByte = 10ns;
 constexpr size_t kLeastShardBytes = size_t{8} << 10;
 
 }  // namespace
@@ -47,10 +47,11 @@ Duration Debt::surcharge() const {
   return std::max(debt_, Duration{}) / kSurchargeParts;
 }
 
-// The shards of a list may be more than the root can hold.
+// The shards of a list may be more than the root can hold. A mean says little of any other spark.
 size_t Debt::least_drawing_bytes(Duration each, bool is_in_list) const {
   const Duration price = surcharge();
-  return price <= each ? 0 : std::max<size_t>(kLeastShardBytes, is_in_list ? 0 : price / kFetchingPerByte);
+  if (is_in_list) return price > each ? kLeastShardBytes : 0;
+  return price > std::min(each, kNotableDebt) ? kLeastShardBytes + price / kFetchingPerByte : 0;
 }
 
 }  // namespace lazuli::policy

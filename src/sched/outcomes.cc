@@ -214,8 +214,7 @@ void Scheduler::note_listed(std::span<const machine::Spark> made) {
   Notes::Page& page = notes_.own();
   for (size_t i = 0; i < made.size() && page.listed.size() < kMostListed; ++i) {
     const machine::Spark& spark = made[i];
-    std::atomic<uint32_t>& known =
-        listed_codes_[spark.code * 0x9e3779b97f4a7c15 >> 32 & (listed_codes_.size() - 1)];
+    std::atomic<uint32_t>& known = listed_codes_[listed_slot(spark.code)];
     const machine::Spark& later = made[std::min(i + kLeastList, made.size()) - 1];
     if (known.load(std::memory_order_relaxed) != spark.code) {
       if (i + kLeastList > made.size() || later.code != spark.code || later.depth_words != spark.depth_words)

@@ -168,6 +168,8 @@ class Scheduler {
   [[nodiscard]] bool is_held(const Group& group, Time now) const {
     return has_peers_ && tasks_.stalls().holds(group.key(), now);
   }
+  // Whether this node has made a long list of such sparks.
+  [[nodiscard]] bool has_listed(uint32_t code) const { return listed_codes_[listed_slot(code)] == code; }
   // What is expected of the sparks that are starting. Zero if that is unknown.
   [[nodiscard]] Duration spark_time() const { return last_spark_time_; }
   // Whether the order of sparks matters, since the search may end before it has needed them all.
@@ -242,6 +244,9 @@ class Scheduler {
   [[nodiscard]] bool is_dealt(uint32_t code) const;
   void note_list(size_t length, bool is_demanded);
   void note_codes(std::span<const machine::Spark> made);
+  [[nodiscard]] size_t listed_slot(uint32_t code) const {
+    return (Grains::Key{code}.hash() >> 32) % listed_codes_.size();
+  }
   void note_listed(std::span<const machine::Spark> made);
   [[nodiscard]] Duration work_of(const TaskRecord& task, Duration took, Time now) const;
   void on_ended(TaskRecord& task, const machine::Outcome& outcome, Duration took, Time now);

@@ -43,7 +43,7 @@ Duration Sparing::batch_time() const { return std::max(kLeastBatchTime, kBatchRo
 
 size_t Sparing::least_drawing_bytes(uint32_t code) const {
   return debt_.least_drawing_bytes(scheduler_.grains().mean_at_any_depth(code).value_or(Duration::max()),
-                                   scheduler_.ballast().is_listed(code));
+                                   scheduler_.has_listed(code));
 }
 
 Appetite Sparing::appetite(Time now) {

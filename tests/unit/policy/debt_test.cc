@@ -41,7 +41,7 @@ TEST_F(DebtTest, AWaitForALongSparkCostsLittle) {
 TEST_F(DebtTest, ShortSparksThenFollowOnlyShardsAndLargeInputs) {
   EXPECT_EQ(debt_.least_drawing_bytes(1ms, false), 0);
   lend(0ms, 1s, 0ms);
-  EXPECT_EQ(debt_.least_drawing_bytes(1s, false), 0);
+  EXPECT_EQ(debt_.least_drawing_bytes(1s, true), 0);
   EXPECT_EQ(debt_.least_drawing_bytes(1ms, true), 8192);
   EXPECT_GT(debt_.least_drawing_bytes(1ms, false), 1'000'000);
 }
