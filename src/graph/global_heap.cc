@@ -21,7 +21,6 @@
 #include "graph/regions/exchange.h"
 #include "graph/repair/cycles.h"
 #include "graph/spill/deposits.h"
-#include "graph/spill/handovers.h"
 #include "graph/tables.h"
 #include "graph/thunks/overruns.h"
 #include "machine/spill/baler.h"
@@ -71,7 +70,6 @@ struct GlobalHeap::Parts {
   Census census{tables};
   Collection collection{tables, census};
   Deposits deposits{tables, fetcher};
-  Handovers handovers{tables, packer, unpacker};
   Placement placement{tables};
   Hands hands{tables};
   absl::flat_hash_map<uint32_t, heap::Handle> constants;
@@ -132,8 +130,6 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
       return tables.holds.release(from, tables.links.read_address(in, from));
     case Item::Tree:
       return tables.trees.on_item(in, from);
-    case Item::Handover:
-      return handovers.on_item(in, from);
     case Item::Deposit:
       return deposits.on_item(in, from);
     case Item::Region:

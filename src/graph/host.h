@@ -86,7 +86,6 @@ struct Counters {
   uint64_t census_collections = 0;
   uint64_t holds_dropped = 0;
   uint64_t deposited_bytes = 0;  // As they were in the heap.
-  uint64_t handed_bytes = 0;     // Likewise.
   uint64_t short_offers = 0;     // Of less room than a deposit asked for.
 };
 

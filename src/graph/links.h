@@ -33,7 +33,6 @@ enum class Item : uint8_t {
   Probe,
   Census,
   Deposit,
-  Handover,
   Tree = 12,
   Compressed,   // The rest of the message.
   Region = 15,  // Likewise. See regions/protocol.h.

@@ -74,8 +74,6 @@ struct Tables {
   std::function<void()> drop_unneeded;
   // As Fetcher::want, for an entry of a bale or a receipt.
   std::function<void(Value spilled, bool demanded)> want_spilled;
-  // Answers a fetch of a bale's entry with the bale itself, if it can.
-  std::function<bool(Value entry, Address address, PeerId reader)> hand_over;
   PeerId parent = kNoPeer;  // In the job's tree, if the job is large. See Note [Common values].
   CodeTable code{options.code};
   Costs costs{options.code.size()};

@@ -101,7 +101,6 @@ void Evaluation::count(wire::Tally& tally) {
   more("spilled_bytes", machine_.bales().counters().baled_bytes);
   more("disk_bytes_written", machine_.bales().cellar().written_bytes());
   more("deposited_bytes", graph.deposited_bytes);
-  more("handed_bytes", graph.handed_bytes);
   more("short_offers", graph.short_offers);
   more("unanswered_deposits", guard_.unanswered_deposits());
   more("holds_dropped", graph.holds_dropped);

@@ -193,15 +193,7 @@ bool Demands::advance(Id id) {
       demand.plan.is_deposit = true;
       continue;
     }
-    if (machine::is_spilled(value) && demand.peer != kSelf && !demand.is_spark &&
-        demand.fetch.takes_thunk() && !demand.fetch.is_overrun && !demand.fetch.is_ahead &&
-        !demand.fetch.is_constant && demand.fetch.path.empty() &&
-        tables_.hand_over(value, demand.fetch.address, demand.peer)) {
-      remove(id);
-      return true;
-    }
-    if (machine::is_spilled(value) && !demand.fetch.is_ahead && !tables_.machine.bales().open(value))
-      continue;
+    if (machine::is_spilled(value) && !tables_.machine.bales().open(value)) continue;
     if (Reference::is(value)) {
       const bool is_passed_on = demand.fetch.path.empty() && !demand.fetch.is_repair &&
                                 demand.peer != kSelf && Regions::can_mention(Reference::of(value));

@@ -177,7 +177,9 @@ inline uint64_t* Baler::trail_of(Value value) {
 Value Baler::enter(uint64_t& trail) {
   if (trail % 2 == 0) return {trail};
   const Spot spot = spot_in(trail);
-  const Value entry = bales_.make_entry({}, spot);
+  const Value entry = heap_.allocate_small(kBaleEntry, /*is_lasting=*/true);
+  entry.raw(0) = spot.bits;
+  entry.raw(1) = Value{}.bits;
   spot.number() == number_ ? entries_.push_back(entry)
                            : static_cast<void>(entry.pointer(0) = tags_[spot.number() - first_number_]);
   bales_.add_entry(entry);

@@ -167,19 +167,6 @@ std::vector<Value> Bales::stale_entries(size_t most_bytes) {
   return entries;
 }
 
-std::span<Value> Bales::entries_of(uint64_t number) {
-  const auto found = bales_.find(number);
-  return found == bales_.end() ? std::span<Value>() : found->second.entries;
-}
-
-Value Bales::make_entry(Value tag, Spot spot) {
-  const Value entry = heap_.allocate_small(kBaleEntry, /*is_lasting=*/true);
-  heap_.write(entry.pointer(0), tag);
-  entry.raw(0) = spot.bits;
-  entry.raw(1) = Value{}.bits;
-  return entry;
-}
-
 void Bales::adopt(std::span<Value> entries) {
   std::ranges::sort(entries, {}, [](Value entry) { return spot_of(entry).bits; });
   uint64_t former = 0;

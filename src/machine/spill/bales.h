@@ -11,13 +11,10 @@
 #include <span>
 #include <vector>
 
-#include "base/switch.h"
 #include "heap/heap.h"
 #include "machine/spill/cellar.h"
 
 namespace lazuli::machine {
-
-inline Switch kHandovers{"handovers", false};
 
 class Machine;
 
@@ -56,12 +53,7 @@ class Bales : private heap::Roots {
   // they are opened.
   std::vector<Value> stale_entries(size_t most_bytes);
 
-  // None, unless it is here and unopened. Another entry for the same spot may take one's place.
-  std::span<Value> entries_of(uint64_t number);
-  [[nodiscard]] size_t bytes_of(uint64_t number) const { return bales_.at(number).bytes; }
-
-  // These four are for whoever makes one.
-  Value make_entry(Value tag, bale::Spot spot);
+  // These three are for whoever makes one.
   uint64_t add() { return ++last_number_; }
   void add_entry(Value entry) { bales_[bale::Spot{entry.raw(0)}.number()].entries.push_back(entry); }
   void set_bytes(uint64_t number, size_t bytes) { bales_[number].bytes = bytes; }

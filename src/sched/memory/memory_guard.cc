@@ -131,7 +131,7 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
   if (used_bytes() > std::max(full_bytes(limit_bytes), kLeastTrimmedBytes)) malloc_trim(0);
   scheduler_.set_full(used_bytes() > full_bytes(limit_bytes));
   const bool has_spilled = machine_.bales().size() + machine_.bales().cellar().size() > 0;
-  scheduler_.ballast().set_has_spilled(has_spilled || machine_.bales().counters().opened_bytes > 0);
+  scheduler_.ballast().set_has_spilled(has_spilled);
   is_overflowing_ = is_overflowing_ && has_spilled && !spiller_.was_mostly_copies();
   may_hurry_ = !scheduler_.is_speculating() && spiller_.has_disk_for(limit_bytes);
   machine_.heap().expect_growth(is_overflowing_ ? limit_bytes : 0);

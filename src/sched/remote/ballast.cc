@@ -89,15 +89,11 @@ bool Ballast::holds_at_first(uint32_t code) const {
 
 bool Ballast::holds(const SparkQueue::Group& group, Duration each, bool is_thief_idle, Time now) {
   // The size of an input that has been spilled is not known. The group's may add up to a heap.
-  if (has_spilled_ && !machine::kHandovers &&
+  if (has_spilled_ &&
       heap_.limit_bytes() / kBytesPerObject / (group.size() + group.gone()) >
           policy::affordable_objects(each, group.size() / heap_.evaluators(), now - group.made_at()) &&
       machine::leads_to_spilled(inputs_.of(group.thunk(), group.sibling())))
     return true;
-  if (has_spilled_ && machine::kHandovers &&
-      weigh(group.thunk(), group.sibling(), kLightObjects) >= kLightObjects)
-    return std::ranges::none_of(inputs_.of(group.thunk(), group.sibling()),
-                                [](Value input) { return machine::is_spilled(input); });
   const bool follows = follows_data(group.code());
   if (holds_at_first(group.code()) && group.size() == 1 && now < group.made_at() + kLeastWait) return true;
   if (weighings_.size() >= kMaxWeighings) weighings_.clear();
