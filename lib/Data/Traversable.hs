@@ -34,6 +34,8 @@ instance Traversable [] where
     | isSequential (undefined :: m b) =
         foldActions (\done x -> f x >>= \y -> return (y : done)) [] xs >>= \done -> return $! reverse done
     | otherwise = traverse f xs
+  {-# INLINE sequence #-}
+  sequence actions = mapM id actions
 
 instance Traversable Maybe where
   traverse f m = maybe (pure Nothing) (\x -> Just <$> f x) m

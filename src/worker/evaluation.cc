@@ -69,9 +69,12 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
       guard_(machine_, scheduler_, global_heap_),
       top_sparks_(machine_.heap()),
       is_root_(root == context.node.self()) {
-  // A job that sets its own limit wants to end there.
-  if (is_root_ && context.settings.has_peers && spec.limits().memory_bytes() != limit_bytes_)
+  // A job that sets its own limit wants a leak to end there, and most leaks are of thunks.
+  if (spec.limits().memory_bytes() == limit_bytes_) {
+    guard_.spiller().leave_thunks();
+  } else if (is_root_ && context.settings.has_peers) {
     guard_.spiller().let_recruit();
+  }
   if (spec.may_crawl()) guard_.let_crawl();
   if (spec.is_frugal()) {
     scheduler_.drop_sparks();

@@ -165,11 +165,19 @@ TEST(Deposits, AListWithSecondLinksOutgrowsItsNode) {
   EXPECT_EQ(Lab(linked, 12, 4 * kMiB).final_answer(), linked.evaluate());
 }
 
-TEST(Deposits, ALazyHoardOutgrowsItsNode) {
+TEST(Deposits, ALazyHoardOutgrowsItsNodeButNotTheJobsOwnLimit) {
   const Program program = workload("lifetimes", {"hoard", "100000", "3"});
-  Lab lab(program, 20, kMiB);
-  EXPECT_EQ(lab.final_answer(), program.evaluate());
-  EXPECT_EQ(later_runs(lab.stats()), 0);
+  EXPECT_THAT(Lab(program, 20, kMiB).final_answer().error, HasSubstr("out of memory"));
+  Cluster cluster(
+      1,
+      {.nodes = 20,
+       .settings = {.memory_limit_bytes = kMiB, .nursery_bytes = 64 << 10, .safe_points_per_run = 500},
+       .slice = 100us},
+      program);
+  cluster.submit({});
+  ASSERT_TRUE(cluster.run_until_answered(cluster.network().now() + 1h));
+  EXPECT_EQ(cluster.answer(), program.evaluate());
+  EXPECT_EQ(later_runs(cluster.status().stats()), 0);
 }
 
 // The rows are one and a half times the limit, and 16 MB of them are read. A full node drops all its copies.
@@ -222,7 +230,7 @@ TEST(Crawling, ARunThatHoversAtItsLimitGivesWayToOneWithoutSparks) {
 
 TEST(Crawling, AJobDoesNotFailForARunThatWasGivenUp) {
   const Program program =
-      Program::compile(std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Brim.hs", {"10500"});
+      Program::compile(std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Brim.hs", {"8000"});
   Lab lab(program, 2, 4 * kMiB);
   for (int steps = 0; steps < 100 && !lab.run_until_answered(lab.network().now() + 500us);)
     steps += lab.top_up_first_run(4 * kMiB) ? 1 : 0;

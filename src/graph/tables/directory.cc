@@ -142,7 +142,7 @@ void Directory::forget_copies() {
 }
 
 void Directory::forget_values(const std::function<bool(Entry)>& is_chosen) {
-  for_each(Flag::Copy, [&](Entry entry) {
+  for_each(Flag::Bound, [&](Entry entry) {
     if (!has(entry, Flag::Pinned) && is_chosen(entry)) unbind(entry);
   });
 }

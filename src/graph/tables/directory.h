@@ -159,7 +159,7 @@ class Directory {
   void spend_thunks();
   // Unbinds the copies that nobody holds, so that later packets bring their own.
   void forget_copies();
-  // Likewise the evaluated objects of any origin that are `chosen`, as if they had been collected.
+  // Likewise the objects of any origin that are `chosen`, as if they had been collected.
   void forget_values(const std::function<bool(Entry)>& is_chosen);
   [[nodiscard]] std::vector<Entry> entries() const;
   [[nodiscard]] size_t page_count() const { return numbers_.size(); }

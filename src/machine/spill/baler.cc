@@ -32,6 +32,15 @@ bool has_digits(Value value) {
          header_of(value.pointer(0)).kind() == Kind::Bytes;
 }
 
+// A thunk, or what would only trade its place for an exit to one.
+bool is_lazy(Value value) {
+  constexpr size_t kMostFields = 8;
+  const auto is_thunk = [](Value field) { return !field.is_evaluated() && header_of(field).is_thunk(); };
+  return is_thunk(value) ||
+         std::ranges::any_of(value.pointers().first(std::min(value.pointers().size(), kMostFields)),
+                             is_thunk);
+}
+
 uint64_t inner(size_t field_offset, size_t offset) {
   return bale::kInner + (offset - field_offset) * kWordBytes;
 }
@@ -149,6 +158,7 @@ inline bool Baler::goes_alone(Header header) const {
 inline bool Baler::can_move(Value value) const {
   const Header header{*value.object()};
   if (header.kind() > Kind::Selector || header.words() - 2 >= most_words_) return false;
+  if (!plan_.takes_thunks && is_lazy(value)) return false;
   if (header.kind() != Kind::Constructor) return true;
   return header.low() < kFirstOwnConstructor &&
          !(has_digits(value) && header_of(value.pointer(0)).words() >= most_words_);

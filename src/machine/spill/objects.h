@@ -38,6 +38,7 @@ inline bool is_spilled(Value value) { return !value.is_evaluated() && is_spilled
 struct BalingPlan {
   size_t bale_bytes = 0;
   size_t most_loose_bytes = 0;  // It stops once the loose lots really take more memory.
+  bool takes_thunks = true;
 };
 
 namespace bale {

@@ -69,6 +69,11 @@ bool MemoryGuard::is_overfull(size_t limit_bytes) const {
   return used_bytes() > limit_bytes || machine_.heap().statistics().live_bytes + step_bytes > limit_bytes;
 }
 
+// Bales for other nodes need room in memory until they have gone.
+size_t MemoryGuard::round_bytes(size_t limit_bytes) const {
+  return limit_bytes / 16 * (spiller_.has_disk_for(limit_bytes / 2) ? 14 : 13);
+}
+
 // Speculation must be stopped before it has passed the limit. Young objects and packets come on top of what
 // this sees, so the steps shorten as the limit nears.
 bool MemoryGuard::has_outgrown(size_t limit_bytes) const {
@@ -77,9 +82,10 @@ bool MemoryGuard::has_outgrown(size_t limit_bytes) const {
   if (old_bytes + held_bytes_ <= limit_bytes / 2) return false;
   const size_t held_bytes = held_bytes_ + std::max(machine_.stack_bytes(), stack_bytes_) - stack_bytes_;
   const size_t room_bytes = limit_bytes - std::min(limit_bytes, live_bytes + held_bytes);
-  const size_t step_bytes = is_overflowing_ || may_hurry_
-                                ? room_bytes / 8 * 7
-                                : std::min(std::max(room_bytes / 8, limit_bytes / 32), room_bytes / 2);
+  if (is_overflowing_)
+    return old_bytes + held_bytes > round_bytes(limit_bytes) && old_bytes > live_bytes + limit_bytes / 32;
+  const size_t step_bytes =
+      may_hurry_ ? room_bytes / 8 * 7 : std::min(std::max(room_bytes / 8, limit_bytes / 32), room_bytes / 2);
   return old_bytes + held_bytes > full_bytes(limit_bytes) &&
          old_bytes > live_bytes + std::max(step_bytes, limit_bytes / 128);
 }
@@ -106,7 +112,8 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
   if (is_held_ || spiller_.is_busy(now) || (awaits_census_ && global_heap_.is_in_census())) return;
   if (is_overflowing_ && !is_waiting() && (has_outgrown(limit_bytes) || used_bytes() > limit_bytes / 8 * 7)) {
     // What has come from other nodes leaves its bytes as garbage.
-    spill(spiller_.is_reading() ? limit_bytes / 2 : full_bytes(limit_bytes), limit_bytes, now);
+    spill(spiller_.is_reading() ? limit_bytes / 2 : round_bytes(limit_bytes) - limit_bytes / 8, limit_bytes,
+          now);
     if (spiller_.is_busy(now)) return;
   }
 
@@ -134,7 +141,7 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
   scheduler_.ballast().set_has_spilled(has_spilled);
   is_overflowing_ = is_overflowing_ && has_spilled && !spiller_.was_mostly_copies();
   may_hurry_ = !scheduler_.is_speculating() && spiller_.has_disk_for(limit_bytes);
-  machine_.heap().expect_growth(is_overflowing_ ? limit_bytes : 0);
+  machine_.heap().expect_growth(is_overflowing_ ? round_bytes(limit_bytes) + limit_bytes / 32 : 0);
   collections_ = heap.statistics().major_collections;
   held_bytes_ = held_bytes();
   stack_bytes_ = machine_.stack_bytes();
@@ -206,9 +213,10 @@ void MemoryGuard::relieve(size_t limit_bytes, Time now) {
     is_overflowing_ =
         used_bytes() <= full_bytes(limit_bytes) && used_bytes() + limit_bytes / 8 <= *before_bytes;
   const size_t retry_bytes = std::min(stuck_at_bytes_ + limit_bytes / kRetryParts, limit_bytes);
-  if (!is_stuck && is_overfull(limit_bytes) && spiller_.has_outlet() &&
-      used_bytes() > (puts_off_spilling_ ? limit_bytes : retry_bytes))
-    spill(0, limit_bytes, now);
+  const bool is_due =
+      is_overfull(limit_bytes) && used_bytes() > (puts_off_spilling_ ? limit_bytes : retry_bytes);
+  const bool is_unfinished = before_bytes && spiller_.can_go_on() && used_bytes() > limit_bytes / 8 * 5;
+  if (!is_stuck && spiller_.has_outlet() && (is_due || is_unfinished)) spill(0, limit_bytes, now);
   if (!is_waiting() && used_bytes() > limit_bytes && spiller_.insist(now)) spilled_from_bytes_ = used_bytes();
   if (!is_waiting() && used_bytes() > limit_bytes) make_room(limit_bytes, now);
 }
@@ -226,7 +234,7 @@ void MemoryGuard::spill(size_t least_bytes, size_t limit_bytes, Time now) {
   if (awaits_census_) return;
   const size_t taken_bytes = std::min(machine_.heap().old_bytes() + held_bytes(), limit_bytes);
   spiller_.spill(
-      limit_bytes + limit_bytes / 4 - taken_bytes,
+      limit_bytes + limit_bytes / 16 - taken_bytes,
       [&] {
         if (used_bytes() <= least_bytes) return false;
         park_hoarders(limit_bytes);

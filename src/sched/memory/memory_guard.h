@@ -77,6 +77,8 @@ class MemoryGuard {
   // Outside the heap.
   [[nodiscard]] size_t held_bytes() const;
   [[nodiscard]] bool is_overfull(size_t limit_bytes) const;
+  // At which an overflowing node begins its next round.
+  [[nodiscard]] size_t round_bytes(size_t limit_bytes) const;
   [[nodiscard]] bool has_outgrown(size_t limit_bytes) const;
   [[nodiscard]] bool has_held_changed(size_t limit_bytes) const;
   [[nodiscard]] bool may_hold_waste(Time now) const;

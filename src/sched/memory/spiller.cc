@@ -40,6 +40,8 @@ bool Spiller::is_reading() const {
   return machine_.bales().counters().opened_bytes - opened_bytes_ > machine_.heap().limit_bytes() / 2;
 }
 
+bool Spiller::can_go_on() const { return was_cut_short_ && machine_.bales().cellar().loose_bytes() == 0; }
+
 // A scan wants large bales, whose entries cost least. Look-ups want small ones.
 machine::BalingPlan Spiller::plan(size_t spare_bytes) {
   constexpr size_t kLeastBytes = size_t{15} << 9;  // With what goes along, it packs into a block of the disk.
@@ -57,7 +59,7 @@ machine::BalingPlan Spiller::plan(size_t spare_bytes) {
   scattered_rounds_ = is_scattered ? scattered_rounds_ + 1 : 0;
   const size_t bytes = std::min(bale_bytes_, most_bytes);
   bale_bytes_ = std::clamp(is_scattered && !is_dear ? bytes / 8 : 2 * bytes, kLeastBytes, most_bytes);
-  return {bale_bytes_, may_recruit_ || !candidates_.empty() ? spare_bytes : 0};
+  return {bale_bytes_, may_recruit_ || !candidates_.empty() ? spare_bytes : 0, takes_thunks_};
 }
 
 void Spiller::spill(size_t spare_bytes, absl::FunctionRef<bool()> is_needed, Time now) {
@@ -74,6 +76,7 @@ void Spiller::spill(size_t spare_bytes, absl::FunctionRef<bool()> is_needed, Tim
     return plan(spare_bytes);
   });
   if (before_bytes == 0) return;
+  was_cut_short_ = bales.cellar().resident_bytes() > spare_bytes;
   spdlog::debug("bales of {} bytes took a heap from {} to {}, and leave {} loose", bale_bytes_, before_bytes,
                 heap.statistics().live_bytes, bales.cellar().loose_bytes());
   // The first collection could not know which chunks would be left nearly empty.

@@ -23,6 +23,7 @@ class Spiller {
 
   // The run's other nodes, in the order of its roster from this one on.
   void set_peers(const std::vector<net::Peer>& peers, uint64_t seed);
+  void leave_thunks() { takes_thunks_ = false; }
   // For a root, which has none until it asks.
   void let_recruit() { may_recruit_ = true; }
   [[nodiscard]] bool wants_peers() const { return may_recruit_ && patient_until_; }
@@ -35,6 +36,8 @@ class Spiller {
   void spill(size_t spare_bytes, absl::FunctionRef<bool()> is_needed, Time now);
   // Whether much has come back since the last round.
   [[nodiscard]] bool is_reading() const;
+  // Whether the last round stopped for want of spare memory, and all that it made has since gone.
+  [[nodiscard]] bool can_go_on() const;
   // Whether shedding would have done in place of the last round.
   [[nodiscard]] bool was_mostly_copies() const { return was_mostly_copies_; }
   // Whether tasks must wait for other nodes to take bales.
@@ -55,9 +58,11 @@ class Spiller {
   graph::GlobalHeap& global_heap_;
   std::vector<net::Peer> candidates_;
   std::minstd_rand random_;
+  bool takes_thunks_ = true;
   bool may_recruit_ = false;
   bool owes_deposit_ = false;
   bool was_mostly_copies_ = false;
+  bool was_cut_short_ = false;
   std::optional<Time> patient_until_;  // With nodes that do not answer.
   size_t bale_bytes_ = SIZE_MAX;
   int scattered_rounds_ = 0;  // In a row.

@@ -195,8 +195,7 @@ def test_a_neighbour_on_another_node_does_not_excuse_a_job_that_grows_for_ever(m
     wait_for(lambda: any(node["live_bytes"] > 9 << 20 for node in json.loads(cluster.ok("cluster", "nodes", "--json"))),
              "the neighbour to grow")
     job = cluster.submit("--user=bob", "--time-limit=100", source, "--", 0, 1, 1)
-    comes_true(lambda: has_ended(cluster, job) or cluster.status(job)["stats"]["later_runs"] > 3
-               or not comes_true(lambda: state_of(cluster, job) != "queued", seconds=10), seconds=90)
+    comes_true(lambda: has_ended(cluster, job) or cluster.status(job)["stats"]["later_runs"] > 3, seconds=90)
     status = cluster.status(job)
     assert status["stats"]["later_runs"] <= 3
     # If the neighbour's node has stolen its one spark, it really was crowded, and waits.

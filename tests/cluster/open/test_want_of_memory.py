@@ -165,14 +165,16 @@ def test_a_node_stays_within_its_limit(make_cluster):
     assert cluster.peak_bytes("node0") <= 64 << 20
 
 
-def test_a_node_that_deposits_stays_near_its_limit(make_cluster):
-    cluster = make_cluster(2, "--threads=1", "--node-memory=128M", "--node-disk=0", "--log-level=debug")
+@pytest.mark.parametrize("disk", [[], ["--node-disk=0"]], ids=["disk", "peer"])
+def test_a_node_that_deposits_stays_near_its_limit(make_cluster, disk):
+    cluster = make_cluster(2, "--threads=1", "--node-memory=128M", *disk, "--log-level=debug")
     cluster.ok("run", "--time-limit=140", REPOSITORY / "tests/simulation/Late.hs", "--", 20_000_000, 7_000_000)
     assert max(cluster.peak_bytes("node0"), cluster.peak_bytes("node1")) <= (128 + 64) << 20
 
 
-def test_a_deposit_makes_no_second_copy_of_the_heap(make_cluster):
-    cluster = make_cluster(2, "--threads=1", "--node-memory=256M", "--node-disk=0", "--log-level=debug")
+@pytest.mark.parametrize("disk", [[], ["--node-disk=0"]], ids=["disk", "peer"])
+def test_a_deposit_makes_no_second_copy_of_the_heap(make_cluster, disk):
+    cluster = make_cluster(2, "--threads=1", "--node-memory=256M", *disk, "--log-level=debug")
     cluster.ok("run", "--time-limit=140", REPOSITORY / "tests/simulation/Late.hs", "--", 20_000_000, 14_000_000)
     assert max(cluster.peak_bytes("node0"), cluster.peak_bytes("node1")) <= (256 + 128) << 20
 
