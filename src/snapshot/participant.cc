@@ -158,7 +158,8 @@ size_t Participant::room_for_a_part() const {
   if (kCopiesOfStacks * run_.machine.stack_bytes() > kUncountedBytes) return 0;
   const heap::Heap& heap = run_.machine.heap();
   const size_t bytes = heap.old_bytes() + run_.machine.stack_bytes();
-  const size_t room = kUncountedBytes + (heap.limit_bytes() - std::min(bytes, heap.limit_bytes())) / 2;
+  const size_t room = std::min(kUncountedBytes, heap.limit_bytes() / 16) +
+                      (heap.limit_bytes() - std::min(bytes, heap.limit_bytes())) / 4;
   const size_t spilled_bytes = run_.machine.bales().cellar().bytes();
   return last_part_bytes_ > room || bytes + spilled_bytes > kMostPauseBytesPerThread * heap.evaluators()
              ? 0

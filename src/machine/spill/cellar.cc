@@ -81,7 +81,9 @@ void Cellar::drop(uint64_t number) {
 void Cellar::sweep(const heap::Collector& collector) {
   for (auto next = lots_.begin(); next != lots_.end();) {
     auto& [number, lot] = *next++;
-    if (!collector.survives(lot.receipt_) || !is_receipt(lot.receipt_) || lot.receipt_.raw(0) != number)
+    // survives() would show the baler what a resolved one has become, and that would stay.
+    if (lot.receipt_.header().is_link() || !collector.survives(lot.receipt_) || !is_receipt(lot.receipt_) ||
+        lot.receipt_.raw(0) != number)
       drop(number);
   }
 }

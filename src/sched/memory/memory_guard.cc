@@ -140,7 +140,8 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
   const bool has_spilled = machine_.bales().size() + machine_.bales().cellar().size() > 0;
   scheduler_.ballast().set_has_spilled(has_spilled);
   is_overflowing_ = is_overflowing_ && has_spilled && !spiller_.was_mostly_copies();
-  may_hurry_ = !scheduler_.is_speculating() && spiller_.has_disk_for(limit_bytes);
+  may_hurry_ = !scheduler_.is_speculating() && machine_.stack_bytes() < limit_bytes / 16 &&
+               spiller_.has_disk_for(limit_bytes);
   machine_.heap().expect_growth(is_overflowing_ ? round_bytes(limit_bytes) + limit_bytes / 32 : 0);
   collections_ = heap.statistics().major_collections;
   held_bytes_ = held_bytes();
