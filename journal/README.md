@@ -31,6 +31,7 @@ plan that was written before the code, and is not in the repository. `git show H
 | [Repair](repair.md) | What merged placeholders cost in bugs and restarts, and how far the simulator can be trusted |
 | [Garbage cycles](garbage-cycles.md) | A census of holds frees cycles that span nodes, and when to take one |
 | [Full nodes](full-nodes.md) | A full node deposits ranges of its heap on others |
+| [Spilling](spilling.md) | A full node cuts its heap into bales, for its disk and its peers |
 | [Hot thunks](hot-thunks.md) | Common values go along open links, and the root against rendezvous hashing for constants |
 | [Thunk ownership](thunk-ownership.md) | Where a shared thunk is evaluated |
 | [Spark results](spark-results.md) | Data that flows into and out of sparks |
