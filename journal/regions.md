@@ -139,3 +139,5 @@ More wrong guesses:
 5. A mention takes 33 bytes and an address. `polycubes` hands on a million of them.
 6. Send a graph while it is being sealed, and decode it in slices.
 7. Chains in packets and the order `Spine` serve only lazy data now. Measure the streams without them.
+8. A regression, so take it first: a cyclic graph of 58,000 vertices with a few lazy fields sends 533 MB in 6,133 regions at `--node-memory 256M`. A guess, not checked: `kLimitPerGraph` declines the graph, and
+   overlapping parts of it are then sealed again and again. `endgame` sends twice the bytes that it did with segments, for a reason that is not known.
