@@ -29,7 +29,7 @@ The price is that each weak table can pin data. Names of long arrays did so twic
 
 ## What failed
 
-- **Handing unopened bales to the thief that asks** (the commit Hand unopened bales to the nodes that fetch them). The answers were right, and the heap did spread. But `main` took 5 to 10 s against 3.9,
+- **Handing unopened bales to the thief that asks** (5f58fefe). The answers were right, and the heap did spread. But `main` took 5 to 10 s against 3.9,
   and `Overflow.hs -- kept 19 6` passed 25 s against 24. A bale is a stretch of the walk and not a subtree, so the tree's top is scattered with it. And what one
   thief had opened was stolen again in packets, at 9 to 14 million copied thunks. Three rules against that did not help.
 - **Keeping the forks of large trees in the heap**, so that a look-up opens one bale. It moved 14% less, and took 14.5 s against 12.3: weighing cost more than it saved.

@@ -50,7 +50,7 @@ void end_when_unwanted() {
   count.word(bytes.size());
   for (std::string_view rest : {count.view(), std::string_view(bytes)}) {
     while (!rest.empty()) {
-      const ssize_t written = write(STDOUT_FILENO, rest.data(), rest.size());
+      const ssize_t written = TEMP_FAILURE_RETRY(write(STDOUT_FILENO, rest.data(), rest.size()));
       if (written < 0) _exit(1);
       rest.remove_prefix(written);
     }

@@ -189,6 +189,17 @@ lazuli result --wait $job
 """)
 
 
+def test_a_job_with_a_disk_ends_while_another_program_holds_the_machines_memory(script):
+    walker = f"{REPOSITORY}/tests/cluster/open/programs/Walker.hs -- 3000000 3 0"
+    script(f"""
+printf 'MemTotal: 2000000 kB\\nMemAvailable: 20000 kB\\n' > meminfo
+expected=$(lazuli eval {walker})
+mount --bind meminfo /proc/meminfo
+lazuli cluster up lab --nodes 1 --node-memory 1G
+[ "$(lazuli run -q --time-limit 150 {walker})" = "$expected" ]
+""")
+
+
 def test_a_job_does_not_fail_at_whatever_moment_the_machines_memory_comes_back(script):
     script(f"""
 available() {{ printf 'MemTotal: 2000000 kB\\nMemAvailable: %7d kB\\n' $1 1<> meminfo; }}
