@@ -9,11 +9,12 @@ module Lazuli.Table.Block
   ( Block, Sieve, Span (..), Zone, Repeats (..), Layout, entriesIn, rootZone, zoneOf, depthOf
   , maxWeight, countOf, weightOf, repeatsIn, hashAt, keyAt, valueAt, isSameKey, spanIn, indexOf
   , layoutOf, begin, isFull, restart, putKey, copyKey, putValue, copyValue
-  , sortDraft, single, uniteBlocks, sieveOf, subtractBlocks, combineRepeats, halve, itemsOf, entered
+  , sortDraft, single, uniteBlocks, uniteOrTrim, sieveOf, subtractBlocks, combineRepeats, halve, itemsOf, entered
   ) where
 
 import Control.Parallel (pseq)
-import Data.Maybe (maybeToList)
+import Data.List (foldl')
+import Data.Maybe (fromMaybe)
 import Lazuli.Flat
 import Lazuli.Key
 import Lazuli.Prim
@@ -268,13 +269,22 @@ withBlocks :: (Items Block -> Int -> Bytes) -> Int -> [Block] -> Bytes
 withBlocks kernel argument blocks = go 0
   where
     go !tries =
-      let !items = entered tries blocks; !result = kernel items argument
+      let !items = held tries blocks; !result = kernel items argument
        in if bytesLength result == 0 then go (tries + 1) else result
 
--- | The result depends on the number, so that each try enters them again.
-entered :: Int -> [Block] -> Items Block
+-- | Each waits on the stack while the rest are entered, so a full node cannot take it away. The result depends on the
+-- number, so that each try enters them again.
+held :: Int -> [Block] -> Items Block
+{-# NOINLINE held #-}
+held tries blocks = go (min 0 tries) blocks
+  where
+    go !at (!block : rest) = block `pseq` let !items = go (at + 1) rest in writeItem items at block
+    go at [] = newItems at (coerce ())
+
+-- | The first may have left again by the end.
+entered :: [Block] -> Items Block
 {-# NOINLINE entered #-}
-entered tries blocks = go tries blocks
+entered blocks = go 0 blocks
   where
     go !total (block : rest) = go (total + bytesLength block) rest
     go total [] = itemsOf (if total < 0 then [] else blocks)
@@ -285,21 +295,40 @@ uniteBlocks :: Repeats -> Zone -> [Block] -> Maybe Block
 uniteBlocks repeats zone blocks = case withBlocks blockUnite (2 * zone + fromEnum repeats) blocks of
   result -> if bytesLength result == 1 then Nothing else Just result
 
+-- | 'uniteBlocks', for any number of them. If the zone must be divided, it gives blocks to go on with. On a full node
+-- those are cut to the zone one by one, since they may not fit together.
+uniteOrTrim :: Repeats -> Zone -> [Block] -> Either [Block] Block
+uniteOrTrim repeats zone blocks
+  | bytesLength whole > 1 = Right whole
+  | bytesLength whole == 1 = Left blocks
+  | otherwise = go 0 maxBound minBound [] blocks
+  where
+    !whole = let !items = entered blocks in blockUnite items (2 * zone + fromEnum repeats)
+    go !weight !least !most done (block : rest)
+      | countOf own == 0 = go weight least most done rest
+      | otherwise = go (weight + weightOf own) (min least (min a z)) (max most (max a z)) (own : done) rest
+      where
+        !own = fromMaybe block (uniteBlocks Keep zone [block])
+        (a, z) = (hashAt own 0, hashAt own (countOf own - 1))
+    go weight least most done []
+      | weight > maxWeight zone && least /= most && depthOf zone < 48 = Left (reverse done)
+      | otherwise = maybe (Left (reverse done)) Right (uniteBlocks repeats zone (reverse done))
+
 sieveOf :: Block -> Maybe Sieve
 {-# NOINLINE sieveOf #-}
 sieveOf block = let !sieve = blockSieve block in if bytesLength sieve == 0 then Nothing else Just sieve
 
 subtractBlocks :: Block -> [(Block, Maybe Sieve)] -> Block
 subtractBlocks block [] = block
-subtractBlocks !block others = go 0
+subtractBlocks !block others
+  | bytesLength result > 0 = result
+  -- One by one, since they may not fit in the node together.
+  | otherwise = foldl' (\rest other -> withBlocks (const . blockSubtract) 0 (rest : add other [])) block others
   where
-    -- At first it does not enter the others, which would bring them back from the disk.
-    go !tries =
-      let !items = itemsOf (if tries < 0 then [] else block : foldr add [] others); !result = blockSubtract items
-       in if bytesLength result > 0 then result else entered tries everything `pseq` go (tries + 1)
+    -- It does not enter the others, which would bring them back from the disk.
+    !result = blockSubtract $! itemsOf (block : foldr add [] others)
     add (other, Just sieve) rest = other : sieve : rest
     add (other, Nothing) rest = other : coerce () : rest
-    everything = block : concat [other : maybeToList sieve | (other, sieve) <- others]
 
 -- | Combines what lies from one index up to another, which is greater, as a balanced tree.
 halve :: (a -> a -> a) -> (Int -> a) -> Int -> Int -> a

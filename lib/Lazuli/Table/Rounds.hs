@@ -200,7 +200,7 @@ leaseFor (Ticket exchange) inbox = inbox `pseq` if exchange == 0 then NoLease el
 spared :: Ticket -> Zone -> Trie -> Trie
 {-# NOINLINE spared #-}
 spared (Ticket 0) _ trie = trie
-spared (Ticket exchange) zone trie = case spareKeep (entered 0 (blocks trie [])) (label exchange zone 0 0 0) of
+spared (Ticket exchange) zone trie = case spareKeep (entered (blocks trie [])) (label exchange zone 0 0 0) of
   Box room -> room `pseq` trie
 
 -- | How many blocks a source has posted, and its outbox, which has the same entries. What is posted is not kept:

@@ -122,12 +122,13 @@ unite :: Tidy -> Zone -> [Trie] -> Trie
 unite tidy !zone tries = case filter ((> 0) . count) tries of
   [] -> Empty
   some
-    | all isLeaf some, Just block <- uniteBlocks (repeatsOf tidy) zone [block | Leaf _ block _ <- some] ->
-        tidied tidy zone block
-    | otherwise ->
-        let !a = unite tidy (2 * zone) (map (lower zone) some)
-         in lazy (fork zone a $! unite tidy (2 * zone + 1) (map (upper zone) some))
+    | all isLeaf some ->
+        either (halves . map leaf) (tidied tidy zone) (uniteOrTrim (repeatsOf tidy) zone [b | Leaf _ b _ <- some])
+    | otherwise -> halves some
   where
+    halves some =
+      let !a = unite tidy (2 * zone) (map (lower zone) some)
+       in lazy (fork zone a $! unite tidy (2 * zone + 1) (map (upper zone) some))
     isLeaf Leaf {} = True
     isLeaf _ = False
 
