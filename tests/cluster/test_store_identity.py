@@ -161,6 +161,18 @@ def test_an_unnamed_folder_of_another_cluster_is_refused_beside_a_new_disk(repli
     assert replicas.settle() == held
 
 
+def test_two_unnamed_folders_of_another_cluster_do_not_vouch_for_each_other(replicas):
+    held = save_and_settle(replicas)
+    replicas.stop(0, 1)
+    for index in (0, 1):
+        shutil.rmtree(replicas.data(index))
+        load_old_store(replicas.data(index))
+    for index in (0, 1):
+        replicas.replica(index)
+    wait_for(lambda: "belongs to another cluster" in replicas.log(0) + replicas.log(1), "a folder to be refused")
+    assert replicas.records(2) == held
+
+
 def test_a_file_of_which_too_little_is_left_to_be_known_is_mended_from_the_peers(replicas, tmp_path):
     """All that is left is a record that neither peer has. It does not spread, since it may be another cluster's."""
     load_old_store(tmp_path / "old")

@@ -8,6 +8,8 @@
 //   - or each of its records is no news to some peer, so that it changes nothing;
 //   - or all that both peers lack is parts of uploads, which no job names and so no answer shows.
 //
+// Two unnamed folders cannot vouch for each other against a third that is named and has other jobs.
+//
 // Otherwise, once both have answered, it is refused. Beside a peer that has lost its data it may yet be this
 // cluster's, but the same bytes may be another's, and only the operator knows which.
 //
@@ -30,7 +32,7 @@ class Kinship {
   [[nodiscard]] Reply answer(const Records& summaries) const;
 
  private:
-  enum class Verdict : uint8_t { kUnknown, kOwn, kForeign, kScraps, kUploads };
+  enum class Verdict : uint8_t { kUnknown, kOwn, kForeign, kScraps, kUploads, kDoubtful };
 
   Task<> watch();
   Task<Verdict> judge();
