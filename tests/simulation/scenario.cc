@@ -340,7 +340,8 @@ void Scenario::look_for_dead_hosts() {
   if (!root) return;
   for (const auto& [run, job] : cluster_.node(*root)->node().jobs()) {
     if (!job->is_root() || !job->spec().has_restore()) continue;
-    if (static_cast<const node::RootJob&>(*job).director().reason_to_end().ends_with("had loaded its part"))
+    if (static_cast<const node::RootJob&>(*job).director().reason_to_end().ends_with("had loaded its part") &&
+        std::cmp_less(runs_with_dead_hosts_.size(), verdict_.faults))
       runs_with_dead_hosts_.insert(run);
     if (!restoring_runs_.insert(run).second) continue;
     for (const std::string& bytes : job->spec().restore().hosts()) {
