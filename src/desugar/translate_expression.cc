@@ -46,7 +46,8 @@ Expr* Translator::expression(const syntax::Expr& expr) {
 Expr* Translator::monomorphic(const syntax::Expr& expr) {
   switch (expr.kind) {
     case Kind::Var:
-      return use(*expr.entity, dictionaries_for(expr));
+      return on_the_word_of(dictionaries_.evaluate(checker_.conversions(expr), substitution_),
+                            use(*expr.entity, dictionaries_for(expr)));
     case Kind::Con:
       return construct(expr, {});
     case Kind::Integer:

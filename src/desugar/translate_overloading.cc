@@ -142,10 +142,10 @@ Expr* Translator::on_the_word_of(std::span<const Dictionary* const> dictionaries
   return value;
 }
 
-// Any term but a variable is converted as a function that gives it, so that a tail call stays one.
+// A result is converted as a function that gives it, so that a tail call stays one.
 Expr* Translator::converted(const syntax::Expr& expr, Expr* value) {
-  const DictionaryList equalities = dictionaries_.evaluate(checker_.conversions(expr), substitution_);
-  if (equalities.empty() || expr.kind == syntax::Expr::Kind::Var) return on_the_word_of(equalities, value);
+  const DictionaryList equalities = dictionaries_.evaluate(checker_.result_conversions(expr), substitution_);
+  if (equalities.empty()) return value;
   Var* ignored = program_.new_var("ignored");
   ignored->is_one_shot = true;
   return program_.app(on_the_word_of(equalities, program_.lam({ignored}, value)),

@@ -67,8 +67,10 @@ class Reader {
     if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
     for (const absl::string_view line :
          absl::StrSplit(text, absl::ByAnyChar("\r\n"), absl::SkipWhitespace())) {
-      const std::string stripped(absl::StripAsciiWhitespace(line));
-      if (!stripped.starts_with("--")) lines_.push_back({line.find(stripped), stripped});
+      const std::string stripped(absl::StripAsciiWhitespace(line.substr(0, line.find(" -- "))));
+      if (stripped == "{" || absl::AsciiStrToLower(stripped).starts_with("library {"))
+        refuse("braces: use indentation");
+      if (!stripped.empty() && !stripped.starts_with("--")) lines_.push_back({line.find(stripped), stripped});
     }
   }
 

@@ -41,6 +41,7 @@ constexpr auto kNames = std::to_array<std::string_view>({"BangPatterns",
                                                          "GADTs",
                                                          "DataKinds",
                                                          "TypeOperators",
+                                                         "PolyKinds",
                                                          "MagicHash",
                                                          "UnboxedTuples"});
 
@@ -90,8 +91,8 @@ constexpr auto kWithoutEffect = std::to_array<std::string_view>({"Haskell2010",
 constexpr auto kRefusedAtUse = std::to_array<std::string_view>(
     {"TypeFamilies", "DeriveDataTypeable", "DefaultSignatures", "PartialTypeSignatures",
      "DuplicateRecordFields", "DisambiguateRecordFields", "EmptyDataDeriving", "ExplicitNamespaces",
-     "PolyKinds", "NoStarIsType", "DeriveLift", "QuantifiedConstraints", "LiberalTypeSynonyms",
-     "StandaloneKindSignatures", "RoleAnnotations"});
+     "NoStarIsType", "DeriveLift", "QuantifiedConstraints", "LiberalTypeSynonyms", "StandaloneKindSignatures",
+     "RoleAnnotations"});
 
 }  // namespace
 

@@ -42,6 +42,7 @@ enum class Extension : uint8_t {
   GADTs,
   DataKinds,
   TypeOperators,
+  PolyKinds,
   MagicHash,
   UnboxedTuples,
 };

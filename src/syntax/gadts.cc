@@ -21,7 +21,10 @@ void lower(ConstructorDecl& constructor, const TypeDecl& type, Arena& arena) {
   std::vector<Name>& parameters = constructor.parameters;
   for (size_t i = 1; i <= arguments; ++i) {
     const TypeExpr* argument = result.items[i];
-    if (argument->kind == TypeExpr::Kind::Var && std::ranges::count(parameters, argument->name.name) == 0) {
+    // A repeated variable names the last of its parameters, since that is the one that `Foldable` folds.
+    const auto is_same = [&](const TypeExpr* later) { return later->name.name == argument->name.name; };
+    if (argument->kind == TypeExpr::Kind::Var &&
+        std::ranges::none_of(std::span(result.items).subspan(i + 1), is_same)) {
       parameters.push_back(argument->name.name);
       continue;
     }

@@ -61,7 +61,7 @@ std::vector<std::string> modules_under(const fs::path& folder, const Lookup& loo
   std::vector<std::string> names;
   for (auto entry = fs::recursive_directory_iterator(folder); entry != end(entry); ++entry) {
     const fs::path& path = entry->path();
-    if (!absl::ascii_isupper(path.filename().string()[0])) {
+    if (!absl::ascii_isupper(path.filename().string()[0]) || (entry.depth() == 0 && path.stem() == "Main")) {
       entry.disable_recursion_pending();
     } else if ((path.extension() == ".hs" || path.extension() == ".lhs") &&
                read_module(path, lookup).summary.name != "Main") {

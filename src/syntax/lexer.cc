@@ -105,6 +105,7 @@ class Lexer {
     // The optimiser unboxes tuples, so an unboxed one is an ordinary one.
     if (out_.extensions.has(Extension::UnboxedTuples) &&
         (rest().starts_with("(#") || rest().starts_with("#)"))) {
+      if (text_[offset_] == '#') refuse_lone_component();
       emit(Kind::Reserved, text_[offset_] == '(' ? "(" : ")", offset_ + 2);
       return;
     }
@@ -131,6 +132,17 @@ class Lexer {
       default:
         punctuation();
     }
+  }
+
+  // It would be read as mere parentheses, and so be evaluated with its tuple.
+  void refuse_lone_component() const {
+    int depth = 0;
+    for (auto token = out_.tokens.rbegin(); token != out_.tokens.rend(); ++token) {
+      if (depth == 0 && token->is(",")) return;
+      if (token->is(")") || token->is("]") || token->is("}")) ++depth;
+      if ((token->is("(") || token->is("[") || token->is("{")) && depth-- == 0) break;
+    }
+    unsupported(here(), "an unboxed tuple of under two components; use a data type with one lazy field");
   }
 
   void qualified_name() {

@@ -296,6 +296,8 @@ void Parser::deriving_clause(std::vector<DerivedClass>& out) {
 TypeDecl* Parser::synonym_declaration() {
   if (in_.peek().is_word("role")) unsupported(in_.position(), "role annotations");
   if (in_.peek().is("instance")) unsupported(in_.position(), "type families");
+  if (in_.peek_without_layout(1).is("::"))
+    unsupported(in_.position(), "standalone kind signatures; write the kind in the declaration");
   TypeDecl* decl = type_head(Entity::Kind::Synonym, operator_type());
   in_.expect("=");
   decl->expansion = type();

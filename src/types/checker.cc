@@ -112,6 +112,10 @@ const EvidenceList& Checker::conversions(const syntax::Expr& expr) const {
   return find_or_none(overloading_.conversions, &expr);
 }
 
+const EvidenceList& Checker::result_conversions(const syntax::Expr& body) const {
+  return find_or_none(overloading_.result_conversions, &body);
+}
+
 const EvidenceList& Checker::arguments(const syntax::Expr& use) const {
   return find_or_none(overloading_.arguments, &use);
 }

@@ -35,6 +35,7 @@ class Checker {
   const EvidenceList& parameters(syntax::Binding& binding);
   const EvidenceList& parameters(const syntax::Expr& annotated) const;
   const EvidenceList& polytype_parameters(const syntax::Expr& expr) const;
+  [[nodiscard]] const EvidenceList& result_conversions(const syntax::Expr& body) const;
   [[nodiscard]] const EvidenceList& conversions(const syntax::Expr& expr) const;
   const EvidenceList& arguments(const syntax::Expr& use) const;
   const EvidenceList& supplied(const Entity& variable) const;

@@ -43,8 +43,9 @@ struct Overloading {
   absl::node_hash_map<const syntax::Expr*, EvidenceList> annotation_parameters;
   // Of an expression that stands where a polytype with a context is expected. It takes them at run time.
   absl::node_hash_map<const syntax::Expr*, EvidenceList> polytype_parameters;
-  // Of an expression that is converted: the equalities. See infer_equalities.cc.
+  // Of a variable, and of a clause's body, that is converted: the equalities. See infer_equalities.cc.
   absl::node_hash_map<const syntax::Expr*, EvidenceList> conversions;
+  absl::node_hash_map<const syntax::Expr*, EvidenceList> result_conversions;
 };
 
 }  // namespace lazuli::types

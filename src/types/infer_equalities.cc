@@ -57,15 +57,22 @@ EvidenceList Inference::conversion(const Scheme& scheme, size_t first, Position 
 }
 
 // Gives `type`, which is an instance of the scheme, as it is within the refinements.
-Type* Inference::convert(const syntax::Expr& expr, const Scheme& scheme, Type* type, size_t first) {
-  const EvidenceList equalities = conversion(scheme, first, expr.position);
+Type* Inference::convert(const syntax::Expr& expr, const Scheme& scheme, Type* type) {
+  const EvidenceList equalities = conversion(scheme, 0, expr.position);
   if (equalities.empty()) return type;
-  std::ranges::copy(equalities, std::back_inserter(out_.conversions[&expr]));
+  out_.conversions[&expr] = equalities;
   // An outer binding would otherwise get a copy for dictionaries that fit it only here.
   if (const auto arguments = out_.arguments.find(&expr); arguments != out_.arguments.end()) {
     for (const Evidence*& argument : arguments->second) argument = solver_.converted(argument, equalities);
   }
   return store_.without_links(type, expr.position);
+}
+
+Type* Inference::convert_result(const syntax::Expr& body, Type* type, size_t first) {
+  const EvidenceList equalities = conversion({.type = type}, first, body.position);
+  if (equalities.empty()) return type;
+  out_.result_conversions[&body] = equalities;
+  return store_.without_links(type, body.position);
 }
 
 // Ends the innermost refinement. Those of `wanted` that wait only for outer Unknowns become part of its debt.

@@ -131,7 +131,7 @@ Type* Inference::infer(const Expr& expr) {
   }
   const Scheme& scheme = environment_.scheme_of(*expr.entity);
   if (expr.leaves_branch && is_polymorphic(scheme)) return stand_in(scheme, expr.position);
-  return convert(expr, scheme, instantiate(scheme, expr), 0);
+  return convert(expr, scheme, instantiate(scheme, expr));
 }
 
 // A polymorphic variable leaves its branch as it is, and the one that receives it gets its scheme. Only
@@ -287,7 +287,7 @@ void Inference::check_clauses(const std::vector<syntax::Clause>& clauses, std::s
       const size_t clause_variables = type_variables_.size();
       const size_t clause_openings = openings_.size();
       for (const syntax::Statement& guard : guarded.guards) check_guard(guard);
-      check(*guarded.body, convert(*guarded.body, {.type = result}, result, outer_refinements));
+      check(*guarded.body, convert_result(*guarded.body, result, outer_refinements));
       close_existentials(clause_openings);
       type_variables_.resize(clause_variables);
     }

@@ -132,7 +132,8 @@ class Inference {
   void assume(std::vector<Given> equalities, uint32_t level, Position position);
   Debt retract(std::vector<Wanted> wanted, std::vector<Given> givens, std::vector<Wanted>& others);
   EvidenceList conversion(const Scheme& scheme, size_t first, Position position);
-  Type* convert(const syntax::Expr& expr, const Scheme& scheme, Type* type, size_t first);
+  Type* convert(const syntax::Expr& expr, const Scheme& scheme, Type* type);
+  Type* convert_result(const syntax::Expr& body, Type* type, size_t first);
   std::vector<Debt> pay_debts();
   void keep_debts(std::vector<Debt> debts);
   void solve_level(std::vector<Wanted> outer_wanted);

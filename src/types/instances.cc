@@ -43,6 +43,25 @@ bool hides_its_methods(const Entity& type_class) {
          (name == "Uniform" || name == "UniformRange" || name == "Unbox" || name == "InThread");
 }
 
+bool takes_any_kind(Type* type) {
+  const Spine spine = spine_of(type);
+  const Entity* head = spine.head->constructor;
+  const std::string_view name = head != nullptr && head->module->file->is_library() ? head->name.text() : "";
+  return name == "Proxy" || name == "Const" || name == ":~:" ||
+         std::ranges::any_of(spine.arguments, takes_any_kind);
+}
+
+// Promoted kinds are all `*` here, so a variable in its head may match a type that GHC's would not.
+bool may_depend_on_kinds(const Instance& instance, const syntax::ModuleSet& modules) {
+  const auto is_used = [&](syntax::Extension extension) {
+    return std::ranges::any_of(modules.modules(), [&](const syntax::Module* module) {
+      return !module->file->is_library() && module->extensions.has(extension);
+    });
+  };
+  return is_used(syntax::Extension::DataKinds) &&
+         (is_used(syntax::Extension::PolyKinds) || takes_any_kind(instance.head.type));
+}
+
 }  // namespace
 
 // The context of a `deriving` clause is the least that gives its methods what they need.
@@ -131,6 +150,12 @@ Instances::Choice Instances::choose(Predicate predicate, Position position,
     return {.is_open = true};
   best.is_hasty = may_match;
   best.has_rivals = matching.size() > 1;
+  if (best.has_rivals && !best.variables.empty() &&
+      may_depend_on_kinds(*best.instance, environment_.modules())) {
+    syntax::unsupported(position,
+                        "a choice between overlapping instances that may depend on a promoted kind; write "
+                        "instances that do not overlap");
+  }
   for (const Instance* other : matching) {
     if (other == best.instance || other->is_incoherent || is_as_specific(*best.instance, *other)) continue;
     fail(position, "the instances at {} and at {} both give `{}`", to_text(best.instance->position),

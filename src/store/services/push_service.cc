@@ -184,6 +184,12 @@ Task<Reply> PushService::push(const net::Identity& identity, Asker asker, const 
   const Program program = co_await check(asker, request);
   // The check may have taken minutes.
   co_await require_admitted(quorum_, identity);
+  // A package that is refused for one name takes none of the others.
+  for (int i = 1; i < request.sources_size(); ++i) {
+    const std::string& name = request.sources(i).module();
+    const std::optional<Record> owner = co_await quorum_.fetch(key_of(Kind::kDecision, Hash::of(name)));
+    if (owner && owner->value() != asker.user) reject("module {} belongs to {}", name, owner->value());
+  }
   for (const Source& source : request.sources()) {
     const Question ownership{Hash::of(source.module())};
     const std::string owner = (co_await decider_.decide(ownership, asker.user)).value_or("nobody");

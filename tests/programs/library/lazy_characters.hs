@@ -7,6 +7,7 @@ main :: IO ()
 main = do
   sequence_ [try (L.fromChunks (cut n (S.pack text))) | text <- ["-1234 ab\n\n c\td\n", "+", "98765432109876543210,x,"], n <- [1, 3, 50]]
   print (take 2 (L.lines endless), take 3 (L.words endless), fst <$> L.readInt endless, L.lines L.empty, L.split ',' L.empty)
+  print (fst <$> L.readInt (L.fromChunks [S.pack "12\n", undefined]))
   if L.null endless then L.getContents >>= L.putStr else L.interact (L.cons '>')
   where
     cut n = takeWhile (not . S.null) . map (S.take n) . iterate (S.drop n)

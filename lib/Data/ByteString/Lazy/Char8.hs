@@ -127,7 +127,7 @@ numeral :: (Strict.ByteString -> Maybe (a, Strict.ByteString)) -> ByteString -> 
 numeral strict = go . toChunks
   where
     go [] = Nothing
-    go (chunk : next : rest) | Strict.all isDigit (Strict.drop 1 chunk) = go (chunk <> next : rest)
+    go (chunk : later) | Strict.all isDigit (Strict.drop 1 chunk), next : rest <- later = go (chunk <> next : rest)
     go (chunk : rest) = fmap (\after -> fromStrict after <> Chunks rest) <$> strict chunk
 
 readInt :: ByteString -> Maybe (Int, ByteString)
