@@ -128,6 +128,12 @@ def test_a_search_of_several_times_the_nodes_memory_goes_to_their_disks(make_clu
     assert (stats["later_runs"], stats["disk_bytes_written"] > 32 << 20) == (0, True)
 
 
+def test_a_table_of_twice_the_nodes_memory_is_made_from_a_list(make_cluster, program):
+    cluster = make_cluster(1, "--threads=1", "--node-memory=32M", "--node-disk=600M")
+    main = program("import Control.Parallel.Table\nmain = print (size (fromList [(i, i) | i <- [1 .. 2^22 :: Int]]))\n")
+    assert cluster.ok("run", "--time-limit=100", main) == "4194304\n"
+
+
 @known_bug("recipes keep the maker's shards of every round", sometimes=True)
 def test_old_rounds_are_released(make_cluster):
     cluster = make_cluster(2, "--threads=1")
