@@ -31,7 +31,7 @@ PeerId Placement::place(Value spark, Value sibling, PeerId sender, size_t least_
   shares_.clear();
   pending_.clear();
   next_pending_ = 0;
-  size_t here_bytes = least_bytes;
+  size_t here_bytes = 0;
   for (const Value input : inputs_.of(spark, sibling)) {
     // Its first element says nothing of where the others are.
     if (is_hand(input)) continue;
@@ -41,6 +41,8 @@ PeerId Placement::place(Value spark, Value sibling, PeerId sender, size_t least_
       here_bytes += count(input, kUnknownBytes);
     }
   }
+  // A spark that holds its input directly may be the top of a walk, which would fetch a whole tree.
+  here_bytes += shares_.empty() ? least_bytes : std::min(least_bytes, kUnknownBytes / 4);
   here_bytes += weigh(kHeadObjects);
   if (shares_.empty()) return kNoPeer;
   here_bytes += weigh(kMostObjects);
@@ -72,7 +74,7 @@ size_t Placement::count(Value remote, size_t unknown_bytes) {
   // What has been asked for is on its way here.
   if (record != nullptr && !is_lent && (record->role != Placeholder::Role::Value || record->asked != kNoPeer))
     return 0;
-  if (is_reluctant_ && is_lent) return 0;
+  if (is_reluctant_ && is_lent && record->role == Placeholder::Role::Spark) return 0;
   if (is_lent && record->code == code_) {
     if (links_.contains(record->address)) return 0;
     is_link_ = true;
