@@ -23,3 +23,8 @@ has dead branches that are ill-typed. Demand analysis, result analysis, arity, f
 
 We did not audit those six, since the next pass would break the audit. Instead whatever crosses a branch's border goes through the identity function in the
 equality's dictionary, as `coerce` under a given `Coercible` already did. It costs an unknown call for each crossing. A result crosses as a function, so tail calls stay.
+
+## What an attack found
+
+111 further programs, with GHC's verdicts, gave no way to convert one type to another. Two gave another value than GHC's. Derived `Foldable` missed a field when a constructor repeats a variable.
+And promoted kinds, which are all `*` here, can decide between overlapping instances, so such a choice is now refused. Real kinds would lift that, and `PolyKinds` too.

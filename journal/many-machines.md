@@ -134,3 +134,9 @@ Eight machines of 4 cores.
 
 It does. At 06b621e3, `Overflow.hs kept 25 2` was right after 743 s, of which 280 built the heap. The root held 6.8 to 7.8 GB when we looked. No spark was stolen, so the other machines
 served only as memory. No loss of power was tried.
+
+## On 1,000 threads, at 3477d921
+
+On 250 machines, `semigroups 54 170` kept 92.5% of the threads busy for 80 s. A hot thunk reached 209 nodes, and a new module 247 in 0.12 s, with at most six copies from any holder.
+`queens 19 5` lost 25 machines at about 80 s, its root among them, and ended at 147.9 s after two rollbacks. We made no clean run of it. With every thread always busy it would need 125 s,
+so the loss added under a fifth. Still to show: a job of ten minutes, 500 readers, and 40 users' short jobs meanwhile.
