@@ -130,14 +130,75 @@ About one seed in 40 takes a third longer than the median, which is near the tes
 a first hold of 1 ms for an untimed kind, lending held kinds to those who ask for earlier work, and giving idle thieves the earliest sparks. I left them out. Single runs of golomb, sat and egyptian
 were 8 to 15% slower, and without the third a chain of sparks lost more than its ninth.
 
+## From rests to a debt
+
+Idle machine, 8x4, before the change. Rests cost the eight searches that rested 18% in the mean at `large` (circuits 7.7 and 9.9 for 4.7 and 5.0). But on eight short losers at `medium`, on a noisy host,
+they gained 26% (redeal, alignment). I deleted them on the first figure alone, and was wrong: samegame and qap went from 53 s to over 75. "Stop resting jobs that seem to lose by spreading" removes the ledger.
+
+The debt keeps what was right, that the cost of a loan must be measured. It needs no reports, and its consequence is a price, so a long list is never refused. Simulated 8x4, one run a cell:
+
+| | 1x4 | Neither | Debt of 200 ms at most |
+| --- | --- | --- | --- |
+| redeal | | 8.5 | 4.3 |
+| alignment | 1.6 | 3.0 | 2.1 |
+| relay | 0.71 | 1.6 | 0.70 |
+| semiring | 0.67 | 0.8 to 1.6 | 0.70 |
+| typable | 0.58 | 1.2 | 1.3 |
+
+Each later step closed a leak that a log of the debt showed:
+
+| Leak | Change | Effect |
+| --- | --- | --- |
+| A trial of seconds counted as 200 ms, and a recursion's waits were credited as work | A bound of 8 s; a helped spark's time is at most its node's work | samegame `15 6000 1`: 21 s before hands, then 7.6; 1x4 has 2.2 to 2.9 |
+| Longer waits and forced collections were free | They are charged | 4.6 |
+| Merges followed results to other nodes, and took unstarted sparks along | They stay while there is debt | None that shows through the noise |
+| That kept walks from their trees, which made more debt | A direct input always draws | `Heaps.hs sparks 23` on six nodes of 96 MB: 6 to 12 s, then 0.8 to 1.1 |
+
+On the idle machine at `large`, with the first of those rows: resetword 44.8 (65 with rests; 35 on 1x4), samegame over 50 (53; 40). **The loss is not bounded yet.** With all but the last row, samegame `9 40000 1` took 6 to 17 simulated seconds
+on a loaded machine, where 1x4 took 4 on a quieter one.
+
+## Hands
+
+qap and samegame deal their pools with `transpose`. A borrower fetched each hand a few cells at a time, and the root sealed overlapping lists for it. Simulated 8x4, qap `12 1`, one run each; 1x4 takes 0.6 to 0.7:
+
+| | Seconds | Waits |
+| --- | --- | --- |
+| Before | 0.53 | 2,220 |
+| Only sending tiny values again, where the reader had often dropped them | 0.50 | 1,060 |
+| Only walking the hands first | 0.34 | 1,240 |
+| Both | 0.25 | 57 |
+
+On the idle machine at `large` it went from 52.5 to 28.9 (1x4: 49), with the root stopped for half of that. In a profile, measuring the loans takes nearly as long as packing them.
+The walk must be urgent: on a node of one thread `main` kept it from running.
+
+## Smaller rules, each by itself
+
+Simulated 8x4 at `medium` on a loaded machine, where equal runs differ by a fifth.
+
+| Rule | Effect | Verdict |
+| --- | --- | --- |
+| A spark whose input is being evaluated stays | A chain on eight nodes, in virtual time: 1.12 times one node's time, then 1.00 | Kept |
+| Keeping a maker's newest spark, beside that | 0.815 with, 0.812 without, over ten programs | Deleted |
+| A wait for a blackhole without a task record is a stall | circuits' root kept nearly all of 4,000 sparks in 2 of some 25 runs. I infer this cause, and did not reproduce it | Kept |
+| No displacing on a cluster, unless the search may stop early | implicates 0.87 for 0.94; three others alike | Kept, thinly |
+| Ballast judges an untimed list by its running sparks | It had held polycubes' last sparks for 0.3 s. No gain in time | Kept, thinly |
+| `Loot` | implicates 0.94 with, 1.07 without; runway 1.15, 0.97 | Undecided |
+| Pipelines | stages 0.33 with, 0.50 without | Kept |
+| Holding a kind once it has a started task for each thread and any waits | graver 1.59 for 1.56 | Left out |
+| Never holding sparks that have followed their data | rotations 1.51 for 1.79, implicates 1.08 for 0.96 | Left out |
+| Seven waiters before a relay; dearer steals at second hand; 80 ns an object; fewer collections for regions; free long collections | No mean moved beyond the noise | Left out |
+
+Bundles were not measured again. Claims on tasks, top sparks and result samples are no heuristics: they give urgency, progress and the diagnosis.
+
+The worst seed of the first solution (5.2 times) was a priority inversion: a displaced task held a claim on an entry for 50 ms. With claims that last an eighth of the run's age it has 7.2, and the median 8.1.
+
 ## What to do next
 
-1. Measure on an idle machine, five runs a cell. Nothing here shows that the slowest run is within 1.5 of the fastest. Decide on rests, dealing, pipelines and `Loot`.
-2. carmichael's slow mode: keep a stream that the root holds on the root, or evaluate ahead in an ordinary task.
-3. Serve sealed bytes during a collection, or have the nodes of an exchange collect together.
-4. `transpose`. Each consumer pulls the tails of all rows through the root (visited). Evaluate a column's spine before its spark is lent.
-5. Jobs that lose by spreading (redeal, tardy, typable) are still under 0.9. The loss is in what is out when a rest begins, and in the root's collections, which the ledger leaves out. In typable, thunks that were lent with the first chunks are evaluated ahead for the root all through its rests.
-   Near the memory limit it is far worse: lazy maps of strings that 96 sparks read took 13 to 40 s in half of the runs on four nodes of 64 MB, where 9238bc0 took 1.5 to 4.1.
-   The job rests, and the loans that are out probably thrash. That may be the case in which calling in earned its place.
-6. A round of 32 tiny producers and 32 consumers costs about 10 round trips on a simulated link of 2 ms with 8x4, and 15 with 8x1. The aim is 8. `Placement::place` takes 60 to 100 µs a spark, with the root stopped.
-7. Give `src/sched` its folders. `Ballast` still learns by five counts, where one rule might do.
+1. Bound the loss. A root in debt still lends a merge by its mean time, and that takes unstarted sparks along, with undealt hands (samegame). Judge such a spark by its wait alone.
+   Time samegame, resetword and bigheap on the idle machine, and check the debt with hands left out.
+2. Repeat golomb (9.5 s for 6.2) and runway (3.5 for 2.8, with four times the bytes), which were slower in one run after these changes.
+3. A job that lends nothing loses 12 to 20% on short rounds (`relay 16 400 60000` on four nodes). Thieves are woken in vain each round, and evaluation itself takes longer. `run` then blames a sequential stretch.
+4. Pack loans outside the pause, or at least measure them once (qap).
+5. circuits' `main` fetches over a thousand tiny leaves of results one by one, for a third of the run. A miss should fetch those of the sibling results.
+6. In an exchange, lend producers before consumers (resetword). polycubes' merges have lazy inputs that are no hands.
+7. Nothing shows yet that the slowest of five runs is within 1.5 of the fastest. `Ballast` still learns by five counts, where one rule might do.
