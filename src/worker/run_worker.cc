@@ -96,6 +96,8 @@ class Loop : private Seam, private Cores::Host {
     while (std::optional<Letter> letter = reader_.take()) receive(std::move(*letter));
     if (reader_.release()) wake_node();
     if (!worker_) return kNever;
+    // Serving may evaluate ahead, and only a tick stops code that allocates nothing.
+    set_ticking(true);
     Time time = now();
     const Time next = worker_->serve(time);
     flush();
@@ -122,7 +124,6 @@ class Loop : private Seam, private Cores::Host {
   }
 
   bool run_slice(Time& time) {
-    set_ticking(true);
     if (!shared_.loop_bell.begin_slice()) machine::Machine::interrupt();
     const bool has_run = cores_->run(time);
     shared_.loop_bell.end_slice();
@@ -141,7 +142,7 @@ class Loop : private Seam, private Cores::Host {
   void wait_until(Time deadline) {
     if (deadline <= now() || spin_.spin(deadline, [&] { return shared_.loop_bell.is_rung(); })) return;
     // The ticks stop when one finds the loop asleep.
-    if (!shared_.loop_bell.sleep(deadline)) set_ticking(false);
+    while (!shared_.loop_bell.sleep(deadline)) set_ticking(false);
   }
 
   void set_ticking(bool is_ticking) {

@@ -19,7 +19,7 @@ bool LoopBell::ring() {
 }
 
 bool LoopBell::sleep(Time deadline) {
-  if (!change(kAwake, kAsleep)) return true;
+  if (!change(kAwake, kAsleep) && state_ != kAsleep) return true;
   const Duration end = deadline.time_since_epoch();
   const timespec timeout{end / 1s, end % 1s / 1ns};
   return syscall(SYS_futex, &state_, FUTEX_WAIT_BITSET, kAsleep, deadline == kNever ? nullptr : &timeout,

@@ -32,7 +32,7 @@ class LoopBell {
   bool begin_slice() { return change(kAwake, kInSlice); }
   bool end_slice() { return change(kInSlice, kAwake); }
   [[nodiscard]] bool is_rung() const { return state_ == kRung; }
-  // Returns false if a signal ended it.
+  // Returns false if a signal ended it. It may then be called again.
   bool sleep(Time deadline);
 
  private:

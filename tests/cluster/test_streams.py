@@ -55,3 +55,25 @@ def test_a_list_whose_tail_is_not_its_last_field_takes_few_round_trips(lazuli, m
     assert cluster.ok("result", "--wait", job) == lazuli.ok("eval", *words)
     stats = cluster.status(job)["stats"]
     assert 0 < stats["fetch_round_trips"] < stats["sparks_stolen"] * length / 100
+
+
+UNREAD = """\
+import Control.Parallel.Strategies
+import Data.List (foldl')
+import System.Environment
+{-# NOINLINE spin #-}
+spin, never :: Int -> Int
+spin s = foldl' (\\a i -> (a * 31 + i) `mod` 1000003) s [1 .. 20000000]
+never x = if x < 0 then x else never ((x * 31 + 1) `mod` 1000003)
+main = do
+  [n, gap] <- map read <$> getArgs
+  let from s = s `seq` [if i `mod` gap == 0 then never (s + i) else s * i `mod` 1009 | i <- [1 ..]]
+      lists = parMap rseq (from . spin) [1 .. 8]
+  print (foldr seq () lists `seq` [sum [x | (i, x) <- zip [1 .. n] l, i `mod` gap /= 0] | l <- lists])
+"""
+
+
+def test_an_idle_node_that_evaluates_ahead_gives_up_an_endless_element(lazuli, make_cluster, program):
+    cluster = make_cluster(3, "--threads", 1, "--node-memory", "1G", "--link-round-trip", 10)
+    job = program(UNREAD), "--", 60000, 5000
+    assert cluster.ok("run", "--time-limit=60", *job) == lazuli.ok("eval", *job)
