@@ -46,6 +46,18 @@ def save(lab, *words):
     return job
 
 
+def wait_until_all_hold(lab, jobs):
+    """A job is saved on two replicas, and a third that is full by then can never merge."""
+    def keys(replica):
+        return frozenset(key for key, in sql(replica.data / "store.db", "SELECT key FROM records") if key[:1] != b"L")
+
+    def is_settled():
+        held = set(map(keys, lab.replicas))
+        return len(held) == 1 and sum(key.startswith(b"T") for key in held.pop()) == jobs
+
+    wait_for(is_settled, "all three to hold every job, with its timeline")
+
+
 def refused(lab, *commands):
     return [(words[0], done.stderr) for words in commands if (done := lab.operator.call(*words)).returncode != 0]
 
@@ -69,12 +81,7 @@ def test_a_job_that_ends_beside_two_full_disks_can_be_seen(lab):
 def test_deleting_makes_room_in_a_restored_dump_that_cannot_shrink(lab):
     start(lab)
     _, old = [save(lab, JOB, "--", "rows", 60000, tag) for tag in "ab"]
-
-    def bulk(replica, kind):
-        return sql(replica.data / "store.db", "SELECT count(*) FROM records WHERE substr(key, 1, 1) = ?", kind)[0][0]
-
-    wait_for(lambda: all(bulk(replica, b"T") == 2 for replica in lab.replicas)
-             and len({bulk(replica, b"C") for replica in lab.replicas}) == 1, "all three to hold both, with timelines")
+    wait_until_all_hold(lab, jobs=2)
     for replica in lab.replicas:
         replica.drain()
         with closing(sqlite3.connect(replica.data / "store.db")) as database:
@@ -161,6 +168,7 @@ def test_disks_that_are_full_by_quota_delete_and_later_take_jobs(lab):
     lab.operator.environment |= faults.environment
     start(lab)
     small = [save(lab, *SHORT) for _ in range(3)]
+    wait_until_all_hold(lab, jobs=3)
     with faults.having("quota"):
         for replica in lab.replicas[1:]:
             replica.drain()
