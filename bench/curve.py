@@ -28,8 +28,8 @@ def main() -> None:
         y, colour = y_of(percent), "black" if percent == TARGET_PERCENT else "#ccc"
         parts.append(f'<line x1="50" x2="620" y1="{y}" y2="{y}" stroke="{colour}"/>'
                      f'<text x="44" y="{y + 4}" text-anchor="end">{percent}%</text>')
-    parts += [f'<text x="{x_of(threads)}" y="250" text-anchor="middle">{threads:,} threads, {machines} machines</text>'
-              for machines, threads in sorted({row[:2] for row in rows})]
+    parts += [f'<text x="{x_of(threads)}" y="250" text-anchor="middle">{threads:,} threads</text>'
+              for threads in sorted({row[1] for row in rows})]
     for number, (search, colour) in enumerate(COLOURS.items()):
         points = [(x_of(threads), y_of(percent)) for _, threads, name, percent in sorted(rows) if name == search]
         parts.append(f'<text x="{90 + 120 * number}" y="18" fill="{colour}">{search}</text><polyline fill="none" '

@@ -43,6 +43,7 @@ plan that was written before the code, and is not in the repository. `git show H
 | [Snapshots](snapshots.md) | They replace kept work |
 | [Scaling](scaling.md) | What stopped 1,000 nodes on one machine: where sparks run, and kept work |
 | [Many machines](many-machines.md) | A roster that is not sent, and what 16, 64 and 300 machines showed |
+| [Timings](timings.md) | The builds behind the figures of the manual, earlier figures, and how measuring misled |
 | [Store](store.md) | Ranked records without a leader, on disks that may come back old or empty |
 | [Fair share](fair-share.md) | Credit on each node, roots that go round, one session for the nodes, and shares of the disks |
 | [Long operations](long-operations.md) | One operation on huge numbers runs in a forked process |
