@@ -182,6 +182,7 @@ Simulated 8x4 at `medium` on a loaded machine, where equal runs differ by a fift
 | A wait for a blackhole without a task record is a stall | circuits' root kept nearly all of 4,000 sparks in 2 of some 25 runs. I infer this cause, and did not reproduce it | Kept |
 | No displacing on a cluster, unless the search may stop early | implicates 0.87 for 0.94; three others alike | Kept, thinly |
 | Ballast judges an untimed list by its running sparks | It had held polycubes' last sparks for 0.3 s. No gain in time | Kept, thinly |
+| A lone spark's time is a sixteenth of its maker's, not half | bigheap's later walks on real 8x1 sent 1 to 7 MB with a half, 0.1 to 2.8 with an eighth, and 0.1 with none. implicates was not timed with it | Kept |
 | `Loot` | implicates 0.94 with, 1.07 without; runway 1.15, 0.97 | Undecided |
 | Pipelines | stages 0.33 with, 0.50 without | Kept |
 | Holding a kind once it has a started task for each thread and any waits | graver 1.59 for 1.56 | Left out |

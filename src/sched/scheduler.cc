@@ -85,8 +85,9 @@ std::optional<Duration> Scheduler::expected_time(const Group& group) const {
 // working on the other half. Until one of a list has ended, those that are running show the least.
 Duration Scheduler::likely_time(const Group& group) const {
   constexpr int kLopsidedness = 2;
+  constexpr int kMakerParts = 16;  // Its half may be the larger, and it may have lost its core.
   const bool is_list = group.size() > 1 || (group.is_borrowed() && group.gone() > 0);
-  if (!is_list) return tasks_.ran_since(group.stamp()) / (kLopsidedness * std::max<int64_t>(group.gone(), 1));
+  if (!is_list) return tasks_.ran_since(group.stamp()) / (kMakerParts * std::max<int64_t>(group.gone(), 1));
   if (const std::optional<Duration> each = expected_time(group)) return *each;
   Duration longest{};
   for (size_t evaluator = 0; evaluator < evaluators_.size(); ++evaluator) {
