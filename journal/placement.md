@@ -155,7 +155,7 @@ Each later step closed a leak that a log of the debt showed:
 | That kept walks from their trees, which made more debt | A direct input always draws | `Heaps.hs sparks 23` on six nodes of 96 MB: 6 to 12 s, then 0.8 to 1.1 |
 
 On the idle machine at `large`, with the first of those rows: resetword 44.8 (65 with rests; 35 on 1x4), samegame over 50 (53; 40). **The loss is not bounded yet.** With all but the last row, samegame `9 40000 1` took 6 to 17 simulated seconds
-on a loaded machine, where 1x4 took 4 on a quieter one.
+on a loaded machine, where 1x4 took 4 on a quieter one. At `large` on a noisy host, 1x4 and then 8x4: resetword 37.0, 37.7; qap 51.7, 39.5; **samegame 47.1, over 70, which is worse than with rests**.
 
 ## Hands
 
