@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures how 40 users share a local cluster, and checks every answer. docs/sharing.md describes the method."""
+"""Measures how 40 users share a cluster, and checks every answer. docs/sharing.md describes the method."""
 
 import argparse
 import itertools
@@ -11,6 +11,7 @@ import statistics
 import tempfile
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 
@@ -170,20 +171,35 @@ def crowd(options: argparse.Namespace, cluster: Path, users: list[User], steps: 
     time_cancelling(jobs, nodes)
 
 
+def visit(options: argparse.Namespace, users: list[User], steps: int) -> None:
+    """Each round is also reported alone, so that the one with a fault shows."""
+    every: dict[str, list[float]] = {}
+    for number in range(1, options.rounds + 1):
+        times = short_jobs(users, steps, options.rate, options.seconds)
+        report_times(f"Round {number}", times)
+        every = {kind: every.get(kind, []) + seconds for kind, seconds in times.items()}
+    report_times("All rounds", every)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=Layout.parse, default=Layout(), metavar="N", help="8, 4x8 or default")
     parser.add_argument("--rate", type=float, default=10, help="short jobs a second")
     parser.add_argument("--seconds", type=float, default=20, help="for which short jobs arrive")
     parser.add_argument("--only-crowd", action="store_true", help="skip the measure of throughput")
+    parser.add_argument("--cluster", type=Path, help="add the users to this cluster, and time only short jobs")
+    parser.add_argument("--rounds", type=int, default=1, help="of short jobs, with --cluster")
     parser.add_argument("--lazuli", type=Path, default=Path(__file__).resolve().parents[1] / "build/bin/lazuli")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
-        with local_cluster(options.lazuli, Path(scratch) / "lab", options.nodes, []) as cluster:
+        with (nullcontext(options.cluster) if options.cluster
+              else local_cluster(options.lazuli, Path(scratch) / "lab", options.nodes, [])) as cluster:
             users = [User(options.lazuli, cluster, Path(scratch) / f"user{number}") for number in range(USERS)]
             with ThreadPoolExecutor(4) as pool:
                 list(pool.map(partial(User.run, pieces=1, steps=1), users))
             steps = steps_in_a_piece(users[0])
+            if options.cluster:
+                return visit(options, users, steps)
             if not options.only_crowd:
                 throughput(users, options.nodes.cores, steps)
             crowd(options, cluster, users, steps)

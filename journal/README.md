@@ -84,6 +84,7 @@ plan that was written before the code, and is not in the repository. `git show H
 | [Lost wake-ups](lost-wake-ups.md) | A hang's cause, and stricter checks in the simulator |
 | [What peers cost the collector](collection-tax.md) | Forced major collections, and the pace of censuses |
 | [Sharing one heap well](one-heap-tuning.md) | Indirections in lazy tables, keeping suspended work young, and whether the locks show |
+| [The tuned rules](tuned-rules.md) | Each heuristic, with its constants and its reason |
 | [Items on record](items-on-record.md) | Six old suspicions that could not be shown on real processes |
 
 ## Bugs
@@ -258,3 +259,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [A cheap list behind a helper or a composition was kept](bug-cheap-list-kept.md)
 - [Signatures in patterns and instances bound the wrong variables](bug-pattern-signatures.md)
 - [Three small rules silently gave other values than GHC's](bug-small-scopes-and-defaults.md)
+
+## Targets
+
+[The last entry](targets.md) has each target beside what was measured.

@@ -68,3 +68,18 @@ Copies were meant to replace three guesses about which thunks go with a spark. S
 | Private variables | `schedules` took 3.6 s in place of 1.0, and `protocol` 9.0 in place of 4.8 |
 | Feeds | `stages` waited 2,700 times in place of 13 |
 | Chains | `prover-check` waited 8,200 times in place of 5,900. Chains are streams, which are not copied |
+
+## Figures from earlier builds
+
+Seconds at size `large`, from single runs of `bench/layouts.py` on an idle machine of 32 cores, with a link of 0.3 ms and 1,250 MB/s. A layout is nodes by threads.
+The ranges cover three or four runs, at different commits. The runs of one node of four threads were made eight at a time, which slows them.
+
+| Program | Shape | 1x4 | 1x32 | 8x4 |
+| --- | --- | --- | --- | --- |
+| `ones` | A binary trie of 6 million values | 12.0 | 1.6 | 2.8 to 3.5 |
+| `chomp` | A lazy array of 5 million | 30.6 | 5.0 | 10.0 to 12.5 |
+| `kalah` | A trie of arrays, of 4 million | 7.7 | 1.1 | 2.2 to 3.5 |
+| `elimtree` | The same, of about 30 million | 32.2 | 4.9 | 12.2 to 15.7 |
+| `carmichael` | One long lazy list | 8.3 | 3.0 | 5.6 to 7.1 |
+| `chartparse` | A wavefront whose cells hold trees | 11.0 | 2.1 | 6.8 to 8.9 |
+| `probing` | Lazy rows, filled in 3,600 rounds | 49.4 | 8.2 | **Over 55** |

@@ -212,3 +212,32 @@ only the sharing tasks, tangles and `slowly`.
 
 Such runs miss defects that need two mechanisms to meet. At `07e04e8` they missed every wrong answer and loss that [0.4.0 mends](../CHANGELOG.md),
 which testers found by reading the code and aiming at it.
+
+## With snapshots, tables, spilling and stored data
+
+The campaign had used none of tables, memo tables, spilling, partners' disks, stored data or `resume`. Its nodes' disks were in memory, where a node
+does not spill. It now has `curator.py` and `--own-disks`. Four runs at `070e5a6b`, each with four nodes on one machine:
+
+| Seed and options | Commands | Faults | Jobs | Results read | Puts | Resumed | Jobs that went back | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 600, `--sharing 2 --small 8` | 9,825 | 23 | 1,337 | 2,495 | 94 | 47 | 13 | 0 |
+| 601, `--sharing 2 --own-disks` | 6,217 | 23 | 768 | 1,471 | 47 | 37 | 8 | 0 |
+| 602, `--own-disks --node-memory 32M`, with tables and large heaps. 51 jobs spilled | 11,479 | 23 | 1,587 | 3,010 | 69 | 43 | 13 | 0 |
+| 603, `--sharing 6 --own-disks`, with faults of nodes, workers and snapshots, and kills of everything | 5,571 | 24 | 860 | 1,423 | 73 | 57 | 10 | 0 |
+
+Most of the jobs are trivial, and few meet a fault. So 751 further jobs, at three earlier commits, were each struck up to six times, with a snapshot every 15 to 100 ms
+at first: 1,750 faults and 595 rollbacks. None gave a wrong answer. Nine passed their limit of 40 s, all near the memory limit.
+
+| Check | Result |
+| --- | --- |
+| Stores that real builds of `cb4f119`, `c0a3d64` and `9238bc0` wrote, singly and in turn, opened at `684b139c` | Whole, also once each replica had been emptied in turn |
+| The tests of programs, and eleven files of cluster tests, of `9238bc0`, against the same build | 1,385 pass. Five fail for new features, and two for the `INCOHERENT` programs that are now refused |
+| Stored data and `resume` under the store's seeded faults, 2,700 seeds | No data was lost. In one, `resume` denied a snapshot, probably since a full replica merges without them |
+| `break_rules.py`, at `09292ce0` | 69 of 75 were caught. Two of the rest now break other code, and four have other tests. No seed shows a late cut, or baling during a census, so those two rules are asserted directly |
+
+Reading the code found more than the campaign did: a link in the snapshots' folder made a node delete files elsewhere, and after a new key a job waited for files that
+it could never read. Both are mended. A campaign on only two cores broke `no_wait_is_forgotten` six times. The likely cause is that a user's stream of short jobs leaves
+that user's long job 2 to 3% of a core, as it did in `9238bc0`.
+
+Tests that had been given `--node-disk=0` hid that the default wrote 1,570 MB to scan 75 MiB twenty times. It now writes under 100 MiB. Three limits of `9238bc0` are still
+missed, and are expected failures: that one's 75 MiB, 144 bytes for a change to a lazy tree, and 8 times for a short search for a first solution.

@@ -27,4 +27,4 @@ Deleting the look for streams altogether was simpler, and lost: `predict` of `re
 With the narrower rule it peaks at 63 MB.
 
 Afterwards, on 4 nodes of 4 threads, none of nine such programs took a census, and the collections that the global heap asked for took 0.06 s or less, but for 0.56 s in `hanoi`. Less data
-moved by then too, so I cannot say how much of that is these changes'. The price is memory in a job that does make cycles: see [its figures](../docs/memory.md#figures).
+moved by then too, so I cannot say how much of that is these changes'. The price is memory in a job that does make cycles: see [its figures](full-nodes.md#figures-from-earlier-builds).

@@ -51,3 +51,42 @@ The logs of one bad run in 70 showed the cause. A node learns by code which spar
 has code of its own, so when it arrived, those that it made were unknown until two had left. For 3 ms a thief could take the largest.
 The first spark made after a new kind arrives now counts as known (fc67d1f). In 150 runs of `bigheap 2000000 12 1 4` on a loaded
 machine the most that moved was 0.68 MB, against 2.1 MB before and a limit of 1.28.
+
+## Figures from earlier builds
+
+From a 32-core machine, in single runs. The runs on three nodes shared their cores with other work.
+
+| `bench/memory.py --nodes 3` | Aim | Fullest node, resident | Addresses, on all nodes |
+| --- | --- | --- | --- |
+| `remote stream 1000000000 8`, 228 s, at 875ecbf | Flat, under 256 MB | 158 MB at most; 111 to 128 MB after the first second | 14,000 to 18,000 |
+| `--seconds 600 remote churn 1000000000 5000`, at 98b26ab | Flat | 142 MB in the first half, 144 MB in the second | 168,000, then 167,000 |
+| `--seconds 60 lifetimes tables 1000000000 64`: cycles, at 464054d | Flat | 383 MB, then 385 MB | 70,000 in both halves |
+| `--seconds 600 lifetimes kept 1000000000 5000`: cycles beside a live chain, at 6db2164 | Flat | 518 MB, then **629 MB**. The minutes' peaks swing from 394 MB up | 154,000, then 157,000 |
+
+`kept` makes little else than garbage cycles, and spends 70% of its time collecting.
+
+| `lazuli run tests/simulation/Overflow.hs --` | Heap, built by `main` | Nodes | Time | Root, resident |
+| --- | --- | --- | --- | --- |
+| `kept 25 2`, at 06b621e3, with no fault | 2 billion thunks and 68 GB, searched twice | Eight machines of four cores, 6G | 743 s, of which 280 s to build | 6.8 to 7.8 GB, sampled |
+| `kept 21 1` | 4.2 GB, searched once | Four of two threads, 512M | 22 s | 767 MiB |
+
+No spark was stolen in either: all spilled data is read through its owner, at about 300 MB a second. A look-up in a spilled map takes about 0.1 ms.
+
+`lazuli run --nodes 8 bench/workloads/bigheap/Main.hs -- 8000000 12 1 4` builds a tree of 256 MB and walks it eight more times. The aim
+is to send 2% of the tree. Sixteen runs sent 0.1 to 0.6 MB.
+
+`bench/hot_thunk.py --nodes 900 --sparks 3000 let:180 top:180`, on 16 cores at a9aa1c0. The value is 1.8 MB in packets.
+
+| | Aim | Let-bound | Top-level |
+| --- | --- | --- | --- |
+| Nodes that read it | 500 | 574 | 554 |
+| Evaluations | 1 | 1 | 1 |
+| Copies from the home; from any node | 8 from the home | 3.1; 6.0 | 3.0; 5.0 |
+| Most copies that a node received | 1 | 1.09 | 1.06 |
+| Most peers of one node | | 30 | 25 |
+| Until all have it | 1 s | **3.2 s** | **2.3 s** |
+| The same with a core a node, simulated (`predict --nodes 560 --round-trip 300`, about 480 readers) | 1 s | 0.2 s | 0.16 s |
+| Cores used by the other 899 nodes while they wait | None | **4.4** | **3.8** |
+
+The 16 cores are the limit on the time: each reader costs 65 to 90 ms of them. A waiting node evaluates nothing and sends no
+graph data. Heartbeats and the job's counters cost it 0.4 to 0.5% of a core.

@@ -50,12 +50,59 @@ The aim of 1,200 lines fewer is missed by far. No mechanism covers another's pro
 - **Trusting a code's sampled cost.** A sampled run ends early, so `chartparse`'s cells of 2 ms seemed to take 0.1. They were dear only at times, and half were repeated.
 - **A recipe is easily missed.** On crowded cores half of the runs of `probing` lost theirs, to the end of a run or to a few slow samples. One in six still does.
 
+## Ripening: built, measured, and not in the product
+
+**Problem.** Most of the known searches force their data with `rdeepseq`. The eight in `bench/workloads/lazy.json` do not: they use lazy maps, `fromListWith (++)`, records with lazy
+fields, and `rseq`. **None of them gains on eight nodes.** A few thunks keep a whole value out of a region, and packets then give each thunk an address, for each reader, in pauses.
+
+**Ripening** declares such a value a region anyway. A seal that meets a second thunk waits while ordinary tasks walk the value and enter its thunks, within budgets of time and memory,
+and then begins again. No format changes. It was finished after the last date for new mechanisms, so 0add28ab takes it out. c7edb971 has it for seals, e4254f5d for results before
+their write-back, and 3c0b9abc has its page of the manual.
+
+Seconds at `medium`, from single runs on a crowded machine. Runs of one build can differ by a half. I wrote the programs to show this cause, and chose the rules with them in view.
+
+| Program | 1x4, real | 8x4 by `predict`: without | Seals ripen | Results too* | 8x1, real: without | With both commits |
+| --- | --- | --- | --- | --- | --- | --- |
+| `sums` | 2.22 | 7.80 | 1.21 | 1.38 | 4.70 | 3.15 |
+| `atlas` | 1.76 | 4.66 | 1.06 | Not run | 4.20 | 1.40 |
+| `openshop` | 2.48 | 3.09 | 1.51 | 1.56 | 3.41 | 2.41 |
+| `homometric` | 2.69 | 6.23 | 5.44 | 1.12 | 8.27 | 3.94 |
+| `buckets` | 2.78 | 4.23 | 7.75 | 1.90 | Over 12 | 4.37 |
+| `layers` | 2.23 | Stopped | Not run | 3.82 | 7.63 | 5.47 |
+| `classes` | 1.33 | 1.35 | 1.60 | 2.32 | 2.98 | 3.15 |
+| `subsets` | 0.86 | 2.52 | Not run | Not run | 5.02 | 5.67 |
+
+"Without" is 80d3484f. The last column also has the changes to regions up to e92961fa. *That build also let entries of the write-once table ripen, which `layers` needs, and had the first option below.
+What ripening costs programs with strict data was not measured.
+
+| Option | Verdict |
+| --- | --- |
+| A spark's input that fits its loan becomes a region if it has over 32 thunks | Tried. `classes` copied 8,000 thunks in place of 164,000, but waited for 363 round trips in place of 16, and was slower |
+| Regions that hold copies of thunks | Not built. What lies below a thunk's variables has no route, and every reader repeats the work |
+| Only seals ripen | My first guess. An outbox of 128 unevaluated columns fits in a write-back, so it is never declared |
+
+## The targets
+
+Nothing in the product has changed since the first table, so these figures are from earlier runs on an idle machine.
+
+| Target | Measured | Met |
+| --- | --- | --- |
+| No lazy program under 0.9 of one node | `probing` 0.8 to 0.9, and most of the eight above | No |
+| `kalah` and `ones` on `memoFix` gain 6 on eight nodes | 4.1 and 5.6 | No |
+| `carmichael` as fast as before forerunners, on 8x4 | Up to 7.1 s, against 5.6 | No |
+
 ## What to do next
 
-1. `probing` is still slower than one node. A round takes 6 to 10 ms under `predict`, of which 2 are work, and a third of its evaluations are repeats. Get its timeline from real processes first. A chunk should go to the node that had it in the last round.
-2. `lemmas` gains twice one node's speed at best. Its root packs 5 MB of a lazy index for each reader, in a pause, at 50 ns a byte. Regions with copies of cheap thunks in them would mend that, and lazy maps too.
-3. The root of `chartparse` is stopped for half of the run, partly to unpack results that it also has as entries. A write-back could name a part.
-4. One run of `carmichael` took 7.1 s, with a node stopped for 4.2 of them. Evaluating ahead and starting a forerunner both walk the list in a pause, which may be why.
-5. After a restore, nodes do not know that their copies of a lazy array are one.
-6. Without a recipe, `simulate --shapes 'charts hot' --faults none` finished its expensive cell twice in one seed of 400. That has not been looked into.
-7. Subtrees that a shared list picks out of a tree (`ckronecker`) still move as data, and sparks that read lazy maps crawl near the memory limit.
+1. **Bring ripening back**: revert 0add28ab. It passed 480 seeds, `graph_test`, `memory_test`, `test_undemanded_work.py` and `test_lazy_idioms.py`. It still needs `simulate --shapes 'regions appends'`,
+   which was written for it, `stress.py`, the sanitizers, rules in `broken_rules.toml`, the removal of its switch, and timings of the strict searches. It may then replace evaluating results ahead.
+2. `layers`: sparks get copies of a lazy map's thunks, so the root's own map stays unevaluated, and the next round's readers fetch it a few thunks at a time.
+   `subsets`: one lazy array is packed and unpacked whole, in pauses, and its cells are too cheap to share.
+3. `probing` is still slower than one node. A round takes 6 to 10 ms under `predict`, of which 2 are work, and a third of its evaluations are repeats. At 1,800 joints the root keeps nearly all the work,
+   and still makes an entry of each of 1.6 million cells. A chunk should go to the node that had it in the last round.
+4. `lemmas` gains twice one node's speed at best. Its root packs 5 MB of a lazy index for each reader, in a pause, at 50 ns a byte. Ripening leaves trees that grow alone, so it may not help.
+5. The root of `chartparse` is stopped for half of the run, partly to unpack results that it also has as entries. A write-back could name a part.
+6. `carmichael`: I had blamed the walk that starts a forerunner, but that was 0.6% of one profile under `predict`. In that run the root worked alone for the last 40%, and collected for half of that.
+7. After a restore, nodes do not know that their copies of a lazy array are one.
+8. `simulate --shapes 'charts hot' --faults none` finishes its expensive cell twice in one seed of 400 to 800. In one such run the only evaluation that was stopped was the root's,
+   and no other node logged an overrun. So two may take theirs for the shared one, in `Overruns::origin_of`. That is a guess.
+9. Subtrees that a shared list picks out of a tree (`ckronecker`) still move as data, and sparks that read lazy maps crawl near the memory limit.

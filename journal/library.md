@@ -142,3 +142,52 @@ Two tests disagreed with GHC, and the fault was in its `containers` 0.6.4.1. `co
 order of the lists, and `isProperSubmapOf` on `IntMap` has false negatives. Copying those would mean copying the shape of
 its trees, to give answers that its own documentation rules out. We give the documented answers, and
 `tests/programs/library/ghc_bugs` checks them against definitions on lists.
+
+## Figures from earlier builds
+
+`bench/library/run.py` compares `lazuli eval` with `ghc -O2` and `-A16m`, one core each, without compiling. These are the
+best of three alternating runs, six cases at a time on eight reserved cores of a shared AMD EPYC virtual machine, where
+one case can move by a factor of two between runs.
+
+| Case | GHC, s | Lazuli, s | Speedup |
+| --- | --- | --- | --- |
+| `printing` | 0.188 | 0.039 | 4.83 |
+| `mapCount` | 1.770 | 0.692 | 2.56 |
+| `mapLookup` | 0.374 | 0.151 | 2.47 |
+| `mapUnion` | 0.341 | 0.139 | 2.46 |
+| `setSearch` | 0.178 | 0.180 | 0.99 |
+| `setQueue` | 0.428 | 0.242 | 1.77 |
+| `setOfLists` | 1.781 | 0.428 | 4.16 |
+| `intMapCount` | 1.385 | 0.355 | 3.90 |
+| `intMapLookup` | 0.529 | 0.063 | 8.39 |
+| `intMapFold` | 1.191 | 0.070 | 17.09 |
+| `intMapQueue` | 0.086 | 0.076 | 1.14 |
+| `intMapUnion` | 0.435 | 0.320 | 1.36 |
+| `intSetDense` | 0.504 | 0.027 | 18.94 |
+| `intSetSparse` | 0.287 | 0.294 | 0.97 |
+| `arrayTable` | 0.310 | 0.341 | 0.91 |
+| `arrayUpdate` | 0.422 | 0.060 | 7.07 |
+| `arrayHistogram` | 0.203 | 0.077 | 2.62 |
+| `sortLong` | 0.363 | 0.143 | 2.54 |
+| `sortShort` | 0.490 | 0.142 | 3.44 |
+| `listSets` | 0.462 | 0.113 | 4.07 |
+| `numbered` | 0.270 | 0.051 | 5.26 |
+| `permuted` | 0.151 | 0.040 | 3.75 |
+| `listMonad` | 0.128 | 0.128 | 1.00 |
+| `smallIntegers` | 0.235 | 0.018 | 13.01 |
+| `modular` | 0.193 | 0.208 | 0.93 |
+| `bigIntegers` | 0.195 | 0.130 | 1.50 |
+| `ratios` | 0.079 | 0.027 | 2.93 |
+| `elementary` | 0.063 | 0.054 | 1.16 |
+| `showing` | 0.087 | 0.027 | 3.26 |
+| `reading` | 0.133 | 0.023 | 5.79 |
+| Geometric mean | | | 2.95 |
+
+For the packages, each case has the median of two to four such speedups, taken four or six at a time on a busy machine.
+
+| Cases | Number | Geometric mean | The worst |
+| --- | --- | --- | --- |
+| `vector...` | 12 | 1.9 | 0.86 for `vectorKnapsack`, 0.96 for `vectorAppend`, 1.02 for `vectorMatrix` |
+| `random...` | 4 | 2.3 | 1.38 for `randomDice` |
+| `hash...` | 7 | 2.7 | 1.37 for `hashChurn` |
+| `text...` | 6 | 3.6 | 1.16 for `textSearch` |

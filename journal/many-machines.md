@@ -140,3 +140,35 @@ served only as memory. No loss of power was tried.
 On 250 machines, `semigroups 54 170` kept 92.5% of the threads busy for 80 s. A hot thunk reached 209 nodes, and a new module 247 in 0.12 s, with at most six copies from any holder.
 `queens 19 5` lost 25 machines at about 80 s, its root among them, and ended at 147.9 s after two rollbacks. We made no clean run of it. With every thread always busy it would need 125 s,
 so the loss added under a fifth. Still to show: a job of ten minutes, 500 readers, and 40 users' short jobs meanwhile.
+
+## The last questions
+
+1. What does a job of ten minutes lose when a tenth of its machines lose power, its root among them, and what do 40 other users see meanwhile? Killed processes on one machine
+   close their connections, and so are noticed at once. Thirty machines of 4 cores take ten minutes over `semigroups 54 170`, whose answer is published. One more has the replicas and the clients.
+2. Does a hot thunk reach 500 readers, and are 1,000 threads still kept busy, after the changes to placement? That takes 250 machines for a few minutes.
+3. What does the newest blind set gain on eight machines?
+
+### Answers
+
+**1. It added 9%,** at 9b6d3202, in one run of each. The job took 618 s with no fault, and kept 95% of the threads busy. With three machines lost for good at 236 s, the root among them, it took 671 s.
+The missing cores explain 42 s of those 53. Forty users meanwhile ran 5,700 jobs of 0.1 core-seconds, five a second, and all were right. Their median was 0.13 s, the 99th percentile 0.27 s and the worst 0.68 s.
+In the minute of the loss, the 99th percentile was 0.39 s. A machine that has lost power there answers again at once, so the root's loss was noticed within a second.
+
+**2. Yes,** at e9e9e76a. `semigroups 54 170` took 77.7 s and kept 92.0% of 1,000 threads busy. A new module reached 224 nodes in 0.14 s, by when its job was over, with at most six copies from any holder.
+With three more nodes on each machine, `hotthunk let` with 4,000 sparks ran on 712 nodes in 0.84 s. It was evaluated once, and the busiest node sent seven copies.
+
+**3. At most 2.2 times: 1.0 on the six that share data, and 7.0 on the others.** That is at e9e9e76a, with a round trip of 2 ms, in single runs. Each program ran alone on two of the
+eight machines, and its gain is over their geometric mean. Every run that finished was right.
+
+| Search | One machine, in seconds | Eight | Gain |
+| --- | --- | --- | --- |
+| `meanders` | 30.8, 31.5 | 39.9 | 0.78 |
+| `restack` | 38.9, 31.2 | 50.7 | 0.69 |
+| `kemeny` | 40.2, 31.5 | 21.7 | 1.64 |
+| `qubit` | 29.0, 40.9 | 17.1 | 2.01 |
+| `pointsto` | 33.1, 35.6 | Stopped at 80 | Under 0.43 |
+| `homometric` | 49.7, 46.1 | 31.4 | 1.52 |
+| `spinglass` | 49.8, 50.0 | 7.13 | 7.00 |
+| `bisection` | 33.4, 44.5 | 5.54 | 6.96 |
+| `apollonian` | 33.0, 49.5 | 5.13 | 7.88 |
+| `postwords` | 36.4, 36.9 | 5.82 | 6.30 |

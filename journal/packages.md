@@ -49,9 +49,32 @@ but the new where hashes clash. Its maps keep the old if the two values have one
 
 A trivial program compiles in 49 ms, against 47 before. Importing all four packages makes that 109.
 
+## Programs that nobody had tried
+
+I chose public repositories by their names alone: solvers for sudoku, SAT, mazes, word games, tours and the like. Each gave one program with a `main`, 46 in all, and three
+collections of Project Euler solutions gave one each. GHC 9.0.2 builds 30 of the 49, given Debian's libraries and `split`. With `split` pushed, **20 of those 30** run unchanged
+on three nodes and print GHC's bytes. Without the three collections, which are easier, it is 17 of 27.
+
+| What stops the other ten | Programs |
+| --- | --- |
+| A clock, to print how long the search took | 5 |
+| The global random generator | 3 |
+| `openFile` | 1 |
+| A call of `toConstr` | 1 |
+
+The other 19 were not counted, since GHC could give no output to compare with. Twelve need graphics, images, JSON or a C library, or no longer compile. Seven need a package that I did not fetch, such as
+QuickCheck, HUnit or MissingH. Counting those seven as failures gives 20 of 37.
+
+| Package, pushed from its own source | Result |
+| --- | --- |
+| `parsec`, `logict`, `psqueues`, `split` | Run, with GHC's output |
+| `heaps` | Runs. It needed role annotations, and a written instance of `Data`. Derived instances have no methods, so a call of one is refused |
+| `pqueue` | Needs `indexed-traversable`, which has default signatures and instances for generic programming |
+| `search-algorithms` | Has a type family |
+
 ## Next
 
 1. Time the packages on an idle machine. Then find the rest of `vectorKnapsack`'s gap, and fuse `++`, `cons` and `snoc`.
 2. Mutable vectors in `IO`. One task runs `main`, so it could be one region.
-3. Of the real packages, `logict` runs. `psqueues` needs unboxed tuples, `search-algorithms` a type family and `~`, and `pqueue` the package `indexed-traversable`.
+3. Handles for attached files, and default signatures.
 4. `System.Random.Stateful`, `Data.Text.Lazy.Builder`, `Data.Bifoldable`, and instances of `Eq1` and its kin for the transformers.

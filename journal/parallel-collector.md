@@ -87,3 +87,40 @@ this kernel shares out the cores, but a host that stops a virtual processor stop
 
 A middle generation would need a barrier for old values too, and a way to keep weak tasks whose blackholes it does not trace. I did not build it.
 [Sharing one heap well](one-heap-tuning.md) has what was done for streams instead, and where marking lost.
+
+## Figures from earlier builds
+
+On a 32-core virtual machine, through a local cluster: `bench/run.py NAME --threads 32 --no-ghc --show max_collection_seconds`. The baseline is
+the release cb4f119, in which each of 32 nodes collects a heap of its own.
+
+| Independent searches at `large`, seconds, one run | queens | sat | semigroups | clique-count |
+| --- | --- | --- | --- | --- |
+| 32 nodes of the baseline | 1.40 | 2.48 | 2.38 | 1.90 |
+| One node of 32 threads | 1.36 | 2.40 | 2.38 | 1.81 |
+
+| Measure | Aim | Measured |
+| --- | --- | --- |
+| A collection in which almost nothing survives, on 32 threads | | 35 to 140 µs |
+| One thread beside one node of the baseline, 16 workloads | Within 5% | 0.96 of the time; the worst is 1.07 |
+| 32 threads beside 16 spinning processes, 8 workloads | 2.5 times the idle time | 1.3 to 1.9 times |
+| Peak resident memory on 32 threads | 2.5 times the live data, plus 320 MB | `semigroups` 243 MB. **Missed** where the nurseries grow: `prover` takes 970 MB with 40 MB live |
+| A breadth-first search on `IntSet`s with 12 GB live, on 32 threads, in one run | A fifth of the time | **Missed**: 42% |
+| A node of 32 threads after that job | | 22 MB |
+
+Collecting takes 5 to 15% of most runs on 32 threads, and 30 to 50% where much survives or one long list does (`resetword`, `rosters`, `taxicab`, `listing`).
+
+## The rules of pacing
+
+| Decision | Rule | Reason |
+| --- | --- | --- |
+| A lone thread's nursery | 512 KiB. It doubles, up to 16 MiB, while over a quarter survives | It fits the core's cache |
+| The nurseries of several | 4 MiB each. They double, up to 16 MiB, while even the shortest stops take over 0.1 ms a megabyte and a sixteenth of the time | A larger nursery costs memory bandwidth, and the cost of a stop depends on the machine and its load |
+| A major collection | When the old space, holes included, reaches 2.4 times the live data; sooner near the limit | Memory |
+| More room, on several threads | Between major collections the old space may grow by half of all that they have traced: up to 12 times the live data, 128 MiB for each thread but one, and a heap of an eighth of the limit | A search in rounds would trace a small heap hundreds of times, whereas pages are paid for once |
+| Promoting at once, on several threads | For eight collections, after one in which 60% of many survivors survived again | It saves their second copy |
+| A major one in place of a minor | While that is cheaper | A dead old thunk has all that was later hung on it promoted |
+| A major one to tidy | When it would cost under 1% of the time since the last | Only it removes the old indirections outside arrays |
+| Copying in place of marking | With six busy threads or more, and under a quarter of the limit: all of an old space of up to 16 MiB a thread, and otherwise what is new | Threads fight over the marks of objects that are not in order |
+
+`LAZULI_NURSERY_BYTES` fixes the nurseries' size, for tests. With `--log-level trace`, a node logs each collection's times and
+sizes, and `bench/stops.py` sums them for a workload.

@@ -193,13 +193,58 @@ Bundles were not measured again. Claims on tasks, top sparks and result samples 
 
 The worst seed of the first solution (5.2 times) was a priority inversion: a displaced task held a claim on an entry for 50 ms. With claims that last an eighth of the run's age it has 7.2, and the median 8.1.
 
+## Why rounds do not gain
+
+The method: timelines and logs of real processes, on 4x2 and 8x1. Every figure is of one run, and the machine was loaded unless it says idle.
+
+My first guess was that the debt, or ballast, keeps shards on the root. It was wrong. On the idle machine, eleven sharing searches took 5.94 s in the mean on 8x4, and 5.57 without any debt, which is within the noise.
+resetword and samegame then passed 40 s. Without ballast for lists, none of five programs gained over 2% on 4x2. Moving and collecting simply cost more than evaluating: resetword `24 1` spent 17 s on the one and 8 on the other, for 3 s of work.
+
+Major collections add up. On 8x1, without the debt:
+
+| | Run | Some node is in one | The worst node is |
+| --- | --- | --- | --- |
+| rotations | 10.9 | 5.3 | 1.0 |
+| filterlock | 10.3 | 4.6 | 1.3 |
+| visited | 5.6 | 2.1 | 0.4 |
+| cospectral | 11.3 | 5.3 | 1.2 |
+
+Four changes were tried. "Collect together, bring losing shards home, and try two ways to lend rounds" has them all behind switches, and the next commit removes all but the last.
+
+| Change | Without | With | Verdict |
+| --- | --- | --- | --- |
+| A node announces a major collection at 85% of the way to it, and those past 35% join: rotations, filterlock and visited on 8x1 | 7.3, 9.5, 9.3 | 4.8, 9.3, 7.2 | Promising, but left out unproved. Equal runs differed as much, and the collections still overlapped little |
+| The same: rotations, endgame and filterlock, simulated 8x4 | 2.04, 1.90, 1.85 | 1.71, 1.92, 1.90 | |
+| On top of that, a steady list without shards is dealt at once, by position: the same three | 1.71, 1.92, 1.90 | 2.02, 1.89, 2.04 | Left out. endgame sent as many bytes as before |
+| The same: 100 rounds of 32 sparks of 0.3 ms that exchange their results | 0.57 | 0.56 | It halved the waiting, and no more |
+| A merge is not lent while the sparks that it reads have not started: samegame `12 10000 1`, simulated 8x4 | 2.8 | 5.0 | Left out. Later runs without it took 5.5 and 6.0, so this shows only that it is no cure |
+| Shards come home once the surcharge would pay for fetching them: resetword `24 2`, simulated 8x4 on the slow link | 25.1 | 5.1 | Kept |
+
+Before the last change, any shard of 8 kB drew its spark whatever the debt, so a job that had spread its shards lost for as long as they lived.
+
+Six times the surcharge for a lone spark was left out. In two simulated runs each, restack took 5.5 and 5.3 for 5.5 and 4.5, pointsto 6.6 and 7.2 for 7.1 and 7.7, and implicates 0.72 and 0.70 for 0.53 and 0.62.
+Ballast now weighs a list of light sparks once, where weighing at each steal took 0.4 s of qap's 3 s of pauses. What that gains has not been timed.
+
+## Against the targets
+
+| Measure | Target | Measured |
+| --- | --- | --- |
+| Ten unseen searches, 8x4 over 1x4; the six that share; the worst | 4; 3; 0.9 | 2.15; 1.29; 0.66. One run on the idle machine, at 7fe461db, before shards came home |
+| `bench/searches`, likewise | 3.5 | Not timed again. It was 2.4 |
+| Eight separate machines | 3 | Not timed with these changes |
+| The slowest of five runs, over the fastest | 1.5 | Not timed. Three simulated runs of samegame differ by 2.1 times |
+| Round trips in a round of tiny sparks | 8 | Not timed again. It was 38 |
+| Lines in `graph`, `sched` and `policy` | 22,000 | 30,422 |
+
 ## What to do next
 
-1. Bound the loss. A root in debt still lends a merge by its mean time, and that takes unstarted sparks along, with undealt hands (samegame). Judge such a spark by its wait alone.
-   Time samegame, resetword and bigheap on the idle machine, and check the debt with hands left out.
-2. Repeat golomb (9.5 s for 6.2) and runway (3.5 for 2.8, with four times the bytes), which were slower in one run after these changes.
-3. A job that lends nothing loses 12 to 20% on short rounds (`relay 16 400 60000` on four nodes). Thieves are woken in vain each round, and evaluation itself takes longer. `run` then blames a sequential stretch.
-4. Pack loans outside the pause, or at least measure them once (qap).
-5. circuits' `main` fetches over a thousand tiny leaves of results one by one, for a third of the run. A miss should fetch those of the sibling results.
-6. In an exchange, lend producers before consumers (resetword). polycubes' merges have lazy inputs that are no hands.
+1. **The loss is still not bounded.** Only the root has a debt. In samegame and cbpe, borrowers make sparks and send them about while the root lends next to nothing, and cbpe lends over a thousand untimed sparks in its first half second.
+   Simulated 8x4 takes 2.8 to 6.0 s for 2.3 on samegame, and 3.2 to 4.1 for 0.85 on cbpe, which 9238bc0 ran in two thirds of the time. Let grants carry the surcharge, and time the sparks that are entered on demand.
+   restack is a recursion, whose root goes on lending while in debt, since a branch takes longer than the surcharge. pointsto loses while it first links its modules, and then stays on the root.
+2. Time resetword, filterlock and bigheap on the idle machine and on separate ones, now that shards come home.
+3. Collect together, but let the heap put a major collection off until it has been announced. Better still, serve sealed bytes during one.
+4. A round of tiny sparks takes far more than 8 round trips, and dealing it at once did not help. Every result's head still passes through the root.
+5. A job that lends nothing loses 12 to 20% on short rounds (`relay 16 400 60000` on four nodes). Thieves are woken in vain each round. `run` then blames a sequential stretch.
+   For breads it blames too few sparks, where the time goes on a sequential stretch and on moving one large input.
+6. circuits' `main` fetches over a thousand tiny leaves of results one by one. A miss should fetch those of the sibling results.
 7. Nothing shows yet that the slowest of five runs is within 1.5 of the fastest. `Ballast` still learns by five counts, where one rule might do.

@@ -130,14 +130,65 @@ More wrong guesses:
 - **A column that has not been read since the last purchase is no longer wanted.** Outboxes are heard of one at a time, while tasks are still queued.
 - **An array could move by ranges.** Compiled code indexes an unboxed array without a check, so a part of one cannot be absent. It would take either a fault handler that can suspend a task, or a test on every read.
 
+## What fills the pauses
+
+`perf` with call graphs, on 4x2 and 8x1 over eight cores, for sixteen searches that share data. Single runs on a shared machine.
+
+| Where the time goes | Share of all samples, the mean of eight programs |
+| --- | --- |
+| Collections, and threads that are parked for one or for a pause | About 18% |
+| Decoding. Three fifths of its inner loop is the first touch of pages | About 4% |
+| Sealing | About 4% |
+| Copying messages | About 1.5% |
+| Any one function that packs, measures or weighs | Under 0.3%, and 1.3% in the worst program |
+
+So no function of the protocol is worth much by itself. The root of `qap` is the exception: of its 3.1 s of pauses in 8.7, copying hands took 0.6, measuring them 0.6, and weighing them for each steal 0.4.
+What the searches have in common is waiting. On 8x1, some node was in a major collection for 28 to 74% of a run in seven of nine, though each node only for about a tenth.
+
+| Cause | Change | By itself |
+| --- | --- | --- |
+| A lazy field led into a graph that had gone as a region, so packets sent it again. On a small node they cut it, each cut was declared a region, and each of those sent much of the graph once more | A cut whose objects have all been sent, and many named, stays with packets | 58,000 vertices on 4x2 at 256M: over 15 s, 285 MB and 4,590 regions, to 1.6 to 1.8 s, 24 MB and about 30. But one run of 15 still sent 931 MB, in packets, and was stopped at 20 s |
+| Few columns of `resetword`'s outboxes are full, and a sample by stride missed them. The root copied 4,600 of them whole, in pauses | The sample skips empty elements | Afterwards the root's replies came to 3 MB on 8x1. No gain in time showed: its root keeps most of the work |
+| Measuring a loan asked for every object's origin and name | An inner loop for plain objects | From 43% of the time for which `qap`'s root lends, to 38% |
+| A piece's column was found by a scan | Bisection | It was 1% of `samegame`'s root |
+
+Tried, and taken out. The first two are in fa4816ab. One run a cell on 8x4, `large`, on a host with some noise:
+
+| Seconds | Neither | Major collections at the same time | And inputs leave the cache once later loans pass them over |
+| --- | --- | --- | --- |
+| rotations | 6.5 | 4.8 | 5.8 |
+| cospectral | 17.4 | 13.7 | 11.2 |
+| polycubes | 9.8 | 9.5 | 10.1 |
+| endgame | 17.6 | 16.6 | 18.6 |
+| filterlock | 7.3 | 6.0 | 6.3 |
+| circuits | 4.6 | 4.6 | 5.4 |
+| topspin | 7.4 | 10.8 | 7.5 |
+| metapaths | 4.3 | 4.5 | 4.0 |
+| Geometric mean | 8.21 | 7.82 | 7.70 |
+
+- **Collecting in unison would remove most of the waiting.** On 8x1 the time in which some node collects fell by a quarter at most, and their sum rose by 13 to 130%. A node joined from a quarter of the way to its own collection, which is too early for a heap that grows.
+- **The cache keeps earlier rounds.** It doubles or triples what the workers of `rotations` and `filterlock` trace. But the longest gap between two mentions soon grew to many loans, so the rule dropped little.
+- **A node that has read a run of columns should buy the next eight.** Two runs each on 8x1: `rotations` 10.7 and 12.6 s for 9.5 and 13.5, `cospectral` 9.1 and 9.5 for 10.5 and 11.9, with as many waits. It was not committed.
+
+### Against the targets
+
+| Measure | Target | Now | How |
+| --- | --- | --- | --- |
+| Objects sealed a second, by one thread | 15 million | A tree 42, a list's cells 32, a narrow DAG 16. **A random graph 3.6** | `moving`, one run on cores of its own |
+| Objects decoded | 15 million | 41, 19, 57 and 14.6 | The same |
+| The worst node's pauses | 5% | **5 to 52%**: `homometric` 5, `restack` 9, `qubit` 15, `meanders` 18, `pointsto` 20, `kemeny` 52 | The first timing of six unseen searches on 8x4 |
+| An exchange of unboxed arrays | Half of the link | **5%**: 2.4 GB between four nodes in 10.2 s | `bench/workers/Exchange.hs` on 4x2, under `perf`. Half of the samples are the kernel clearing new pages |
+| A fetch's round trip, beside 9238bc0's | A tenth more | On loopback 103 to 119 µs for 116 to 136, and at 0.3 ms 510 to 587 for 746 to 833 | `bench/workers.py`, three runs each in turn on eight cores. It is waiting time over fetches, by each build's own counters |
+
 ## Next
 
-1. `resetword` and `endgame` pay about 25 µs for each result and reader, spread evenly over cache misses: a card, a hold, a manifest and a seal each. Make one region of all the small results of one write-back.
-2. The root's pauses are still 20 to 30% where rounds are short: packing heads for each reader, measuring loans, and weighing inputs. A list of results that is still being made cannot be a region.
+1. `kemeny`'s worst node is paused for half of its run on 8x4. On 4x2 it is a fifth, and no function of the protocol has over 0.3% of the samples: it makes 48 waits for each stolen spark. Trace those.
+2. The root's recipes keep every earlier round: 950 MB of its 1,590 in `resetword`, whose tasks reach 50. No one recipe grows, so none yields. Give up those that a committed snapshot covers.
 3. Serve sealed bytes during a collection. It needs a second ring, and a thread that stamps epochs.
-4. Serve long bytes from the heap, and receive them into it.
-5. A mention takes 33 bytes and an address. `polycubes` hands on a million of them.
-6. Send a graph while it is being sealed, and decode it in slices.
-7. Chains in packets and the order `Spine` serve only lazy data now. Measure the streams without them.
-8. A regression, so take it first: a cyclic graph of 58,000 vertices with a few lazy fields sends 533 MB in 6,133 regions at `--node-memory 256M`. A guess, not checked: `kLimitPerGraph` declines the graph, and
-   overlapping parts of it are then sealed again and again. `endgame` sends twice the bytes that it did with segments, for a reason that is not known.
+4. Serve long bytes from the heap, and receive them into it. That would spare two of an array's four sets of new pages.
+5. Let a packet or a later region mention a vertex of a graph. A second way into one still sends it again, in pauses, and so does a graph of over an eighth of the limit.
+   On small nodes, packets at times do so many times over. A guess, not checked: the reader collects the parts that it has walked past.
+6. `endgame` waits for regions of 4 kB one by one, and sends 5.4 GB, twice what it did with segments. Why is still not known. Try one region for all the small results of a write-back.
+7. Hands are weighed, measured and copied by one thread in a pause. Weigh one of a list, and seal them as regions.
+8. A mention takes 33 bytes and an address. `polycubes` hands on a million of them.
+9. Chains in packets and the order `Spine` serve only lazy data now. Measure the streams without them.

@@ -106,3 +106,58 @@ That job restarted after 3 deaths in 10 on 4 nodes. [Routes](routes.md) tells ho
 excused from faults, on the guess that its limit was too small. That hid a real fault: making a stream again can hold more than making it
 once, and the job then failed for something that only a loss had caused. Such a run now starts again. A true leak fails in the next run, which
 has no repair. The shape takes faults again, and 2,000 seeds of it pass.
+
+## Figures from earlier builds
+
+At cfd8d25, on 32 idle cores: `bench/faults.py clique-count sat prover --size huge --nodes 32`. Median (worst) of five runs. Figures in bold miss their target.
+
+| Fault | Target | `clique-count` | `sat` | `prover` |
+| --- | --- | --- | --- | --- |
+| None: the clean time | | 6.5 s | 11.5 s | 11.6 s |
+| One node killed | 5% | 2% (**6%**) | 3% (**6%**) | 1% (3%) |
+| One node paused | 5%, plus 2 s to notice | 3% (6%) | 2% (4%) | 1% (4%) |
+| A tenth of the nodes killed | 25% | 6% (13%) | 4% (6%) | 6% (8%) |
+
+| Case | Target | Measured |
+| --- | --- | --- |
+| A tenth of the nodes killed under `bigheap` at `large`, on 16 cores of a busy machine (`aa4bed8`) | 40%, with `restarts` 0 | 38% (**68%**), with `restarts` 0 |
+| One replica killed while 40 users submit | No failure; the slowest 1% at most twice as slow | Met: see the store |
+
+### Jobs that share data
+
+```console
+$ bench/faults.py share-rounds memo --size large --nodes 6x2 --faults tenth --link-round-trip 0.3 --link-rate 1250
+```
+
+These are from 12 cores of a heavily loaded machine, so they are rough. Cells are the median (worst) of three runs for `share-rounds` and two for
+`memo`. `visited` is at `medium`, in single runs.
+
+| Fault | Target | `share-rounds` | `memo` | `visited` |
+| --- | --- | --- | --- | --- |
+| None: the clean time | | 5.2 s | 7.4 s | 26 s |
+| One node of six killed | 25% | 5% (16%) | 16% (21%) | -5% |
+
+`bench/endurance.py` keeps any cluster busy with long jobs while something else makes its machines fail. It checks every answer, and reports the
+time added and each node's memory.
+
+Scaling has such a run, and the loss of 30 machines of 300.
+
+## The cost of being ready, on earlier builds
+
+No setting turns recipes and routes off, but `bench/unready.patch` does. Build a second copy of the tree with it, and compare:
+
+```console
+$ bench/run.py sat prover clique-count --size huge --nodes 32 --no-ghc --baseline COPY/build/bin/lazuli
+```
+
+The target is 3%. Seconds are the median (range) of three alternating runs at `huge`, or five at `large`.
+
+| Program | Size | Ready | Not ready | Cost |
+| --- | --- | --- | --- | --- |
+| `sat` | `huge` | 11.40 (11.16-11.43) | 11.15 (11.06-11.29) | 2% |
+| `prover` | `huge` | 11.51 (11.51-11.53) | 11.42 (11.33-11.54) | 1% |
+| `clique-count` | `huge` | 6.12 (6.06-6.21) | 6.16 (6.11-6.18) | -1% |
+| `queens` | `large` | 0.83 (0.82-0.84) | 0.82 (0.81-0.84) | 1% |
+| `bigheap` | `large` | 1.30 (1.21-2.18) | 1.25 (1.11-1.38) | **4%** |
+
+On 16 cores of a busy machine, at commit `aa4bed8`, `bigheap` paid 14 to 21% and `tiling` at `medium` 17%, with ranges that overlap.

@@ -76,3 +76,26 @@ for 1 s and worked for 175. Why is not known. The median runs on real machines h
 
 The barrier itself costs 25 to 45 ms a round. Longer rounds would save one of them, 2 to 5% of a two-second search, and would delay a search that the wide passes
 win by as much again. So they were not built.
+
+## Figures from earlier builds
+
+On one 32-core AMD EPYC machine, `tsp` takes these seconds, without compiling. Each is the median of three runs. The rival is the same search
+on GHC's threads, which share the bound in an `IORef` and keep distances unboxed.
+
+| Arguments and threads | `minimise` | With unboxed distances | GHC's threads | Sparks that are told the optimum |
+| --- | --- | --- | --- | --- |
+| `19 1`, 8 | 5.3 | 4.5 | 7.2 | 4.5 |
+| `20 1`, 32 | 4.2 | 3.7 | 8.1 | |
+
+On virtual machines of 4 cores, 2 ms apart and unequal in speed, with the median of nine runs for eight:
+
+| Search | One machine | Eight | Speedup | Processor time on one, and on eight |
+| --- | --- | --- | --- | --- |
+| `tsp 19 1` | 9.6 s | 1.8 s | 5.4 | 37 s, 43 s |
+| `jobshop 9 7 2` | 18.3 s | 3.9 s | 4.7 | 71 s, 100 s |
+| `maxclique 220 80 1` | 8.9 s | 2.3 s | 3.9 | 34 s, 54 s |
+
+On sixteen such machines, at 904d753, `tsp 19 1` had 10.9 times the speed of one, `jobshop 9 7 2` 8.5 and `maxclique 220 80 1` 7.2. That is
+**68%, 53% and 45%, against a target of 75%**. Each is the median of three runs of 1 to 3 s, against one run on one machine.
+
+A round's end idles such a cluster for 25 to 100 ms, and so does the end of the search. That is about 15% of a search of two seconds.

@@ -127,4 +127,5 @@ Only the root must be able to repair everything, since any other node's failure 
 7. After a restore, a loan is a plain placeholder. If the root steals that thunk back, its variables have no route, and a later snapshot can be doubtful. That is the likely cause of
    1 seed in 400 of `simulate --faults rollbacks --shapes 'memos private'`, where the root had let go of such a variable and a result was in flight.
    `Routes::to_variables` is not safe there, since the export may by then be another thunk of the same code. A guard also covers only the top of a part's work, not lazy fields below it.
+   Of 5,200 later seeds none failed for it, though nothing was done. Two failed with one restart too many. In the one that was read whole, every run began from a snapshot, so the count seems to be at fault.
 8. A partner whose disk hangs is waited for until the cut's patience ends, each time. A slow root whose job has no sparks never moves. A node whose worker has died does not join that run again.

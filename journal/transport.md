@@ -63,3 +63,19 @@ task's stack in `rsp`.
   side counts breaks and says the count in its greeting.
 - **When both sides dial at once, both connections stay.** Each side writes to one. That needs no tie-break, and no message
   is ever moved between connections.
+
+## Figures from earlier builds
+
+Between processes on loopback, on a shared 32-core virtual machine (AMD EPYC). `make test` builds the benchmark. The first five are from one run while the machine was busy.
+Workers add to a round trip.
+
+| Measure | Figure | `build/bin/transport_bench ...` |
+| --- | --- | --- |
+| Round trip, both ends idle | 88 µs | `latency 2`, on four cores |
+| Round trip, every core evaluating | 32 µs; slowest 1%, 1.9 ms | the same |
+| Round trip beside a saturating bulk stream | 0.55 ms | the same |
+| First round trip, with the handshake | 5.5 ms | the same |
+| One bulk stream | 1,035 MB/s | `rate` |
+| A killed peer is noticed in | 1.4 to 2.2 ms | `detect` |
+| A paused peer is noticed in | 1.2 to 1.7 s | `detect` |
+| False suspicions, with 250 busy processes a core | 0 in 15 s | `crowd 500 15 1`, on two cores |

@@ -81,3 +81,15 @@ pass `--node-memory` by half. The price is that a large job waits behind an olde
    could put each `fork` to the node.
 3. Stop a worker that overdraws its cores, and take `cpu_seconds` from the kernel. The node has that figure already.
 4. Keep the compiler's cache apart for each user, or have the helper store only what a second compiler agrees with.
+
+## Figures from earlier builds
+
+`bench/workers.py`, on eight cores of a busy 32-core AMD EPYC virtual machine, with small packets for the round trips and without regions. These are medians of three, taken in turn with a build
+that ran jobs inside the node.
+
+| Measure | With workers | Inside the node | Target |
+| --- | --- | --- | --- |
+| A trivial `lazuli run` | 33 ms | 29 ms | 5 ms more |
+| A fetch from a busy node, on a link of 0.3 ms | 918 µs | 865 µs | A tenth more |
+| The same on loopback | 364 µs | 199 µs | A tenth more: **missed** |
+| 320 MB read by one task, which page faults limit | 274 MB/s | 240 MB/s | |

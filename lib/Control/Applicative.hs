@@ -1,6 +1,6 @@
 -- | Applicative functors, and choice between them.
 module Control.Applicative
-  ( Applicative (..), Alternative (..), Const (..), ZipList (..), WrappedMonad (..)
+  ( Applicative (pure, (<*>), liftA2, (*>), (<*)), Alternative (..), Const (..), ZipList (..), WrappedMonad (..)
   , (<$>), (<$), (<**>), liftA, liftA3, optional
   ) where
 

@@ -61,7 +61,7 @@ foldM_ :: (Foldable t, Monad m) => (b -> a -> m b) -> b -> t a -> m ()
 foldM_ f start xs = foldlM f start xs >> return ()
 
 replicateM :: Applicative m => Int -> m a -> m [a]
-replicateM n step = if n <= 0 then pure [] else liftA2 (:) step (replicateM (n - 1) step)
+replicateM n step = traverse (\_ -> step) [1 .. n]
 
 replicateM_ :: Applicative m => Int -> m a -> m ()
 replicateM_ n step = if n <= 0 then pure () else step *> replicateM_ (n - 1) step

@@ -1,13 +1,11 @@
-{-# LANGUAGE InstanceSigs, NoImplicitPrelude, ScopedTypeVariables #-}
+{-# LANGUAGE NoImplicitPrelude #-}
 
 -- | Structures that can be visited from left to right with effects, keeping their shape.
 module Data.Traversable (Traversable (..), for, forM, mapAccumL, mapAccumR, fmapDefault, foldMapDefault) where
 
 import Data.Foldable
 import Lazuli.Base hiding (foldr)
-import Lazuli.List (reverse)
 import Lazuli.Monad
-import Lazuli.Text (undefined)
 
 class (Functor t, Foldable t) => Traversable t where
   traverse :: Applicative f => (a -> f b) -> t a -> f (t b)
@@ -25,17 +23,7 @@ class (Functor t, Foldable t) => Traversable t where
 
 instance Traversable [] where
   {-# INLINE traverse #-}
-  traverse f xs = foldr (\x rest -> liftA2 (:) (f x) rest) (pure []) xs
-
-  -- The results wait in the heap, and not on the stack, from where they could not leave a full node.
-  {-# INLINE mapM #-}
-  mapM :: forall m a b. Monad m => (a -> m b) -> [a] -> m [b]
-  mapM f xs
-    | isSequential (undefined :: m b) =
-        foldActions (\done x -> f x >>= \y -> return (y : done)) [] xs >>= \done -> return $! reverse done
-    | otherwise = traverse f xs
-  {-# INLINE sequence #-}
-  sequence actions = mapM id actions
+  traverse f xs = traverseList f xs
 
 instance Traversable Maybe where
   traverse f m = maybe (pure Nothing) (\x -> Just <$> f x) m

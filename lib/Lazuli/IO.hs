@@ -52,15 +52,16 @@ instance Functor IO where
 
 instance Applicative IO where
   {-# INLINE (*>) #-}
+  {-# INLINE traverseList #-}
   pure x = action (\token input -> Outcome token input x)
   mf <*> m = mf >>= \f -> fmap f m
   a *> b = a >>= \_ -> b
+  traverseList f xs = traverseInTurn f xs
 
 instance Monad IO where
   {-# INLINE (>>=) #-}
   {-# INLINE foldActions #-}
   foldActions f start xs = foldActionsOnce f start xs
-  isSequential _ = True
   m >>= f = action $ \token input -> case perform m token input of
     Outcome token' input' x -> perform (f x) token' input'
 

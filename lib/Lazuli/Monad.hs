@@ -49,6 +49,7 @@ class Functor f where
   (<$) :: a -> f b -> f a
   x <$ m = fmap (const x) m
 
+-- | The last method is hidden from programs.
 class Functor f => Applicative f where
   pure :: a -> f a
   (<*>) :: f (a -> b) -> f a -> f b
@@ -56,12 +57,17 @@ class Functor f => Applicative f where
   (*>) :: f a -> f b -> f b
   (<*) :: f a -> f b -> f a
 
+  -- | 'traverse' over a list.
+  traverseList :: (a -> f b) -> [a] -> f [b]
+
+  {-# INLINE traverseList #-}
+  traverseList f xs = foldr (\x rest -> liftA2 (:) (f x) rest) (pure []) xs
   f <*> a = liftA2 id f a
   liftA2 f a b = fmap f a <*> b
   a *> b = (id <$ a) <*> b
   a <* b = liftA2 const a b
 
--- | The last three methods are hidden from programs.
+-- | The last two methods are hidden from programs.
 class Applicative m => Monad m where
   (>>=) :: m a -> (a -> m b) -> m b
   (>>) :: m a -> m b -> m b
@@ -73,15 +79,11 @@ class Applicative m => Monad m where
   -- | Whether this is ST, perhaps under another name. The argument is not evaluated.
   isST :: m a -> Bool
 
-  -- | Whether each step ends before the next begins, and runs once, as in IO and ST. Likewise.
-  isSequential :: m a -> Bool
-
   {-# INLINE (>>) #-}
   {-# INLINE foldActions #-}
   a >> b = a >>= \_ -> b
   return = pure
   isST _ = False
-  isSequential _ = False
   foldActions f start list = go start list
     where
       go acc [] = return acc
@@ -91,6 +93,12 @@ class Applicative m => Monad m where
 foldActionsOnce :: Monad m => (b -> a -> m b) -> b -> [a] -> m b
 {-# INLINE foldActionsOnce #-}
 foldActionsOnce f start xs = foldr (\x next -> oneShot (\acc -> f acc x >>= next)) (\acc -> return acc) xs start
+
+-- | 'traverseList' for a monad whose steps each end before the next begins, and run once. The results wait in the heap,
+-- and not on the stack, from where they could not leave a full node.
+traverseInTurn :: Monad m => (a -> m b) -> [a] -> m [b]
+{-# INLINE traverseInTurn #-}
+traverseInTurn f xs = foldActions (\done x -> f x >>= \y -> return (y : done)) [] xs >>= \done -> return $! reverse done
 
 class Monad m => MonadFail m where
   fail :: String -> m a

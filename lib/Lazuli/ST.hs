@@ -55,10 +55,12 @@ instance Applicative (ST s) where
   {-# INLINE (<*>) #-}
   {-# INLINE liftA2 #-}
   {-# INLINE (*>) #-}
+  {-# INLINE traverseList #-}
   pure x = action (\token -> Step token x)
   mf <*> m = mf >>= \f -> fmap f m
   liftA2 f a b = a >>= \x -> fmap (f x) b
   a *> b = a >>= \_ -> b
+  traverseList f xs = traverseInTurn f xs
 
 instance Monad (ST s) where
   {-# INLINE (>>=) #-}
@@ -66,7 +68,6 @@ instance Monad (ST s) where
   m >>= f = action (\token -> case perform m token of Step next x -> perform (f x) next)
   foldActions f start xs = foldActionsOnce f start xs
   isST _ = True
-  isSequential _ = True
 
 instance MonadFail (ST s) where
   fail message = action (\_ -> error message)

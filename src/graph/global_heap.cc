@@ -244,9 +244,9 @@ bool GlobalHeap::take_back(const net::Peer& borrower) {
 }
 
 std::optional<net::Peer> GlobalHeap::place_for(Value thunk, Value sibling, const net::Peer* sender,
-                                               size_t least_bytes) {
+                                               size_t least_bytes, bool is_shard) {
   const PeerId from = sender == nullptr ? kNoPeer : parts_->tables.links.id_of(*sender);
-  const PeerId place = parts_->placement.place(thunk, sibling, from, least_bytes);
+  const PeerId place = parts_->placement.place(thunk, sibling, from, least_bytes, is_shard);
   return place == kNoPeer ? std::nullopt : std::optional(parts_->tables.links.peer(place));
 }
 
@@ -426,20 +426,36 @@ bool GlobalHeap::bale(const std::function<std::optional<machine::BalingPlan>()>&
   if (is_in_census()) return false;
   // What has a name stays. Most such objects are small and far apart.
   Tables& tables = parts_->tables;
+  const size_t long_words = tables.options.packet_bytes == 0 ? 256 : 4;  // Tests fix the size of packets.
+  const auto is_long = [&](Value value) {
+    return value.is_evaluated() && !value.is_immediate() &&
+           (value.kind() == Kind::Array || value.kind() == Kind::Bytes) &&
+           value.header().words() >= long_words;
+  };
   const bool has_many_names = tables.directory.bytes() > tables.heap.limit_bytes() / 16;
   absl::flat_hash_set<uint64_t> spared = tables.holds.known_in_flight();
   tables.copies.for_each([&](const Placeholder& /*record*/, Value copy) { spared.insert(copy.bits); });
   tables.directory.forget_values([&](Entry entry) {
     const Value value = tables.directory.value(entry);
-    return value.is_evaluated() && !value.is_immediate() && (has_many_names || value.kind() == Kind::Bytes) &&
+    return value.is_evaluated() && !value.is_immediate() &&
+           (has_many_names || value.kind() == Kind::Bytes || is_long(value)) &&
            !spared.contains(value.bits) && !tables.has_recipe(value);
   });
+  tables.regions.origins().forget_own();
   // An overrun could not find its name through a bale.
   constexpr int64_t kLimitPerGrownObject = 2048;
   const auto most_objects = static_cast<int64_t>(tables.heap.limit_bytes()) / kLimitPerGrownObject;
   const std::vector<heap::Handle> grown = GrownNames(tables, {}, most_objects).handles();
+  const std::vector<Entry> boxed = tables.directory.box_values([&](Entry entry) {
+    const Value value = tables.directory.value(entry);
+    return is_long(value) && !spared.contains(value.bits) && !tables.has_recipe(value);
+  });
   machine::Baler baler(parts_->tables.machine);
-  if (const std::optional<machine::BalingPlan> made = plan()) baler.run(*made);
+  if (const std::optional<machine::BalingPlan> made = plan())
+    baler.run(*made, [](Header remote, size_t field) {
+      return remote == Card::kHeader && field == Card::kOriginal;
+    });
+  tables.directory.unbox_values(boxed);
   return true;
 }
 

@@ -192,7 +192,7 @@ TaskRecord* Scheduler::choose(Time now) {
   // An idle evaluator gets the first chance. If the task that has woken it gave way, a consumer that has
   // caught up with its producer would take turns with it for every element.
   const bool defers = std::exchange(own().has_woken, false) && task != nullptr && idle_ > 0;
-  if (tasks_.waiting(Band::kUrgent) > 0 && !defers &&
+  if (tasks_.waiting(Band::kUrgent) > 0 && !defers && !tasks_.should_finish_held() &&
       (!is_urgent || task->ran_this_turn >= kUrgentTurn || (tasks_.has_fresh_urgent() && idle_ == 0))) {
     if (TaskRecord* urgent = tasks_.take(Band::kUrgent)) return urgent;
   }

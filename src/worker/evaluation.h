@@ -84,6 +84,7 @@ class Evaluation : public Work,
   // These three are for tests, in which evaluators take turns.
   [[nodiscard]] Duration paused() const { return pauses_.total(); }
   sched::Scheduler& scheduler() { return scheduler_; }
+  machine::Machine& machine() { return machine_; }
   graph::GlobalHeap& global_heap() { return global_heap_; }
   void count(wire::Tally& tally);
 
@@ -132,8 +133,9 @@ class Evaluation : public Work,
   void on_blocked(Value remote, bool demanded, uint64_t task) override;
   void on_woken(uint64_t token) override;
   std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender) override {
-    return global_heap_.place_for(thunk, sibling, sender,
-                                  stealing_.least_drawing_bytes(thunk.header().low()));
+    const uint32_t code = thunk.header().low();
+    return global_heap_.place_for(thunk, sibling, sender, stealing_.least_drawing_bytes(code),
+                                  scheduler_.ballast().is_in_rounds(code));
   }
   bool is_input(Value remote, Header spark) override { return global_heap_.is_input(remote, spark); }
   void on_sparked(Header header) override { global_heap_.on_sparked(header); }

@@ -1,5 +1,6 @@
 """Fixtures for tests that run real processes."""
 
+import shutil
 from contextlib import contextmanager, ExitStack
 
 import pytest
@@ -27,6 +28,17 @@ def shared(tmp_path_factory, nodes, **environment):
 
 
 @pytest.fixture(autouse=True)
+def litter(request, tmp_path):
+    """Folders that go unless their test fails. Together they would fill tens of GB."""
+    folders, failures = [tmp_path], request.session.testsfailed
+    yield folders
+    if request.session.testsfailed == failures:
+        for folder in folders:
+            shutil.rmtree(folder, ignore_errors=True)
+            folder.mkdir(exist_ok=True)  # So that no later test gets its name.
+
+
+@pytest.fixture(autouse=True)
 def own_folder(tmp_path_factory, monkeypatch):
     """Some commands write to the current folder, as `user add` does its key. That must not be the checkout."""
     monkeypatch.chdir(tmp_path_factory.mktemp("cwd"))
@@ -39,11 +51,14 @@ def lazuli(tmp_path):
 
 
 @pytest.fixture
-def make_cluster(tmp_path_factory):
+def make_cluster(tmp_path_factory, litter):
     """make_cluster(nodes, *options, **environment) starts a cluster that the test may damage."""
+    def make(nodes, *options, **environment):
+        litter.append(tmp_path_factory.mktemp("cluster"))
+        return stack.enter_context(running(litter[-1], nodes, options, **environment))
+
     with ExitStack() as stack:
-        yield lambda nodes, *options, **environment: stack.enter_context(
-            running(tmp_path_factory.mktemp("cluster"), nodes, options, **environment))
+        yield make
 
 
 @pytest.fixture(scope="session")

@@ -157,10 +157,16 @@ class Cluster(Lazuli):
         """Does not wait for it."""
         self.up("--only", name)
 
-    def peak_bytes(self, name):
+    def worker_peak_bytes(self, name):
         """The most that any of a node's workers has held, once all have ended. It needs --log-level=debug."""
         wait_for(lambda: not workers_of(self.members()[name]["pid"]), "the workers to end")
         return max(map(int, re.findall(r"has held (\d+) kB at most", self.log(name)))) << 10
+
+    def peak_bytes(self, name):
+        """With the node's own peak. The program's pages are in both processes, and count once."""
+        worker_bytes = self.worker_peak_bytes(name)
+        kib = dict(re.findall(r"(\w+):\s+(\d+) kB", Path(f"/proc/{self.members()[name]['pid']}/status").read_text()))
+        return worker_bytes + ((int(kib["VmHWM"]) - int(kib["RssFile"])) << 10)
 
     def log(self, name):
         return (self.folder / "logs" / f"{name}.log").read_text(errors="replace")

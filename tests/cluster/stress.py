@@ -5,7 +5,8 @@ A run's number chooses its program: Races.hs, a workload at its smallest size, o
 threads than cores, start this under `taskset`. A cluster on which a run went wrong is kept, with its logs.
 
 With --idioms the number chooses one of programs/Idioms.hs and its seed. Then --strikes kills the root of every second
-run part-way, and a small --node-memory keeps the nodes nearly full.
+run part-way, and a small --node-memory keeps the nodes nearly full. --mixtures is the same for
+programs/Mixtures.hs, whose seeds nest lazy containers at random.
 """
 
 import argparse
@@ -29,6 +30,8 @@ WORKLOADS = list(workloads().values())
 RACE_SEEDS = 600
 IDIOMS = HERE / "programs/Idioms.hs"
 IDIOM_SEEDS = 8
+MIXTURES = HERE / "programs/Mixtures.hs"
+MIXTURES_PER_RUN = 8
 
 
 def outcome(done):
@@ -91,6 +94,16 @@ def check_idiom(cluster, number, strikes=False, seconds=150):
     """Likewise. While one strikes, no other run may use the cluster."""
     seed, idiom = divmod(number, len(idiom_names()))
     words = (IDIOMS, "--", idiom_names()[idiom], 1000 * (seed % IDIOM_SEEDS), 8 if strikes else 3, 20000)
+    return check_job(cluster, number, words, strikes, seconds)
+
+
+def check_mixtures(cluster, number, strikes, seconds):
+    seeds = range(MIXTURES_PER_RUN * number, MIXTURES_PER_RUN * (number + 1))
+    words = (MIXTURES, "--", (5000, 20_000, 100_000)[number % 3], 3_000_000, *seeds)
+    return check_job(cluster, number, words, strikes, seconds)
+
+
+def check_job(cluster, number, words, strikes, seconds):
     job = cluster.submit(f"--time-limit={seconds}", *words)
     if strikes:
         kill_root(cluster, job, 0.05 + 0.03 * (number % 7))
@@ -112,6 +125,7 @@ def stress(shape, nursery, numbers, options):
             return
         strikes = options.strikes and (number + number // len(idiom_names())) % 2 == 1
         if problem := (check_idiom(cluster, number, strikes, options.time_limit) if options.idioms
+                       else check_mixtures(cluster, number, strikes, options.time_limit) if options.mixtures
                        else check(cluster, number, options.time_limit)):
             report(problem)
 
@@ -145,6 +159,7 @@ def main():
     parser.add_argument("--jobs", type=int, default=2, help="how many run at once")
     parser.add_argument("--time-limit", type=int, default=60, help="a run's, in seconds")
     parser.add_argument("--idioms", action="store_true", help="run the lazy idioms")
+    parser.add_argument("--mixtures", action="store_true", help="run random mixtures of shared lazy data")
     parser.add_argument("--strikes", action="store_true", help="kill their roots, with one run at a time")
     parser.add_argument("--node-memory", help="of each node")
     options = parser.parse_args()

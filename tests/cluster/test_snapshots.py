@@ -7,7 +7,7 @@ import signal
 from pathlib import Path
 
 import pytest
-from harness import Lazuli, family_of, is_running, wait_for
+from harness import ENDLESS, Lazuli, family_of, is_running, wait_for
 
 PROGRAMS = Path(__file__).parent / "programs"
 WORKLOADS = Path(__file__).parents[2] / "bench/workloads"
@@ -333,3 +333,29 @@ def test_a_job_that_went_without_its_sparks_is_resumed_without_them(make_cluster
     assert cluster.ok("result", "--wait", heir) == cluster.ok("eval", *command)
     assert f"job {heir} goes back to a snapshot" in cluster.log("node0")
     assert cluster.status(heir)["stats"]["later_runs"] == 0
+
+
+def test_a_link_in_the_folder_does_not_lead_a_node_to_other_files(make_cluster, tmp_path):
+    cluster = make_cluster(1, "--node-memory=256M", LAZULI_SMALL_PART_BYTES=1)
+    job = cluster.submit("--time-limit=150", *ENDLESS)
+    await_snapshot(cluster, job)
+    (home := tmp_path / "home").mkdir()
+    (home / ".profile").touch()
+    cluster.pause("node0")
+    folder, = cluster.folder.glob("snapshots/*/*")
+    folder.rename(tmp_path / "moved")
+    folder.symlink_to(home)
+    cluster.resume("node0")
+    wait_for(lambda: f"has no new snapshot: {folder}" in cluster.log("node0"), "the node to refuse the link")
+    assert os.listdir(home) == [".profile"]
+
+
+def test_a_job_does_not_wait_for_the_files_of_a_replaced_key(make_cluster):
+    cluster = make_cluster(1, "--node-memory=256M", LAZULI_SMALL_PART_BYTES=1)
+    job = cluster.submit("--time-limit=150", *ENDLESS)
+    await_snapshot(cluster, job)
+    cluster.down()
+    cluster.ok("cluster", "rekey", cluster.folder)
+    cluster.up()
+    wait_for(lambda: cluster.status(job)["stats"]["restarts"] > 0, "the job to start again")
+    assert "goes back to a snapshot" not in cluster.log("node0")

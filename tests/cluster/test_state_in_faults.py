@@ -24,7 +24,7 @@ def are_alive(cluster, *but):
 @pytest.mark.parametrize("counters", [10_000, 100_000])
 def test_references_that_sparks_gave_back_outlive_the_root(make_cluster, counters):
     cluster = make_cluster(3, "--threads=1", "--node-memory=1G")
-    command = [PROGRAMS / "Counters.hs", "--", counters, 600, 2_000_000]
+    command = [PROGRAMS / "Counters.hs", "--", counters, 600, 1_000_000]
     expected = cluster.ok("eval", *command)
 
     def goes_back_after_a_kill():

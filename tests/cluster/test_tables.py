@@ -140,3 +140,16 @@ def test_old_rounds_are_released(make_cluster):
     job = cluster.submit(BENCH / "regroup/Main.hs", "--", "even", 200_000, 40)
     cluster.ok("result", "--wait", job)
     assert cluster.status(job)["stats"]["max_node_live_bytes"] < 40e6
+
+
+# 32 million pairs, for a table of 16 MB.
+REPEATED_KEYS = """\
+import Control.Parallel.Table
+seeds = fromList [(k, 1) | k <- [1 .. 20000]] :: Table Int Int
+main = print (size (regroup (+) (\\k v -> [((k * 1600 + i) `mod` 1000003, v) | i <- [1 .. 1600]]) seeds))
+"""
+
+
+@known_bug("pairs are combined only within their source's shard, until all sources have ended")
+def test_regroup_needs_memory_for_its_entries_and_not_its_pairs(cluster, program):
+    assert cluster.ok("eval", "--memory=128M", program(REPEATED_KEYS)) == "1000003\n"

@@ -17,6 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import checker
+from curator import Curator
 from harness import wait_for
 from history import History
 from lab import ISOLATE, Lab
@@ -30,7 +31,8 @@ USERS = ("first", "second")
 
 def run(options, history):
     chance = random.Random(options.seed)
-    lab = Lab(options.folder, options.nodes, options.threads.split(","), options.node_memory, history)
+    lab = Lab(options.folder, options.nodes, options.threads.split(","), options.node_memory, history,
+              options.own_disks)
     for member in lab.members:
         member.start()
     tasks = choose_tasks(lab.operator, chance, options, options.folder)
@@ -44,7 +46,8 @@ def run(options, history):
             recorder.catch_up()
 
     with ThreadPoolExecutor(len(recorders) + 1) as pool:
-        loads = [pool.submit(recorder.work, options.clients, options.seed) for recorder in recorders]
+        loads = [pool.submit(recorder.work, options.clients, options.seed, Curator(recorder, options.seed).work)
+                 for recorder in recorders]
         trespasser = Trespasser(lab.operator, recorders[0])
         loads.append(pool.submit(trespasser.work))
         try:
@@ -66,6 +69,8 @@ def main():
     parser.add_argument("--nodes", type=int, default=4)
     parser.add_argument("--threads", default="3,1", metavar="T,...", help="of the nodes, in turn")
     parser.add_argument("--node-memory", default="2G")
+    parser.add_argument("--own-disks", action="store_true",
+                        help="nodes spill and keep snapshots in FOLDER, which never fills, and share no folder")
     parser.add_argument("--calm", type=float, default=3, help="seconds of load before the first fault")
     parser.add_argument("--decks", type=int, default=1, help="how many times each kind of fault happens")
     parser.add_argument("--faults", default="", help="use only those whose names match this pattern")
@@ -79,7 +84,8 @@ def main():
     try:
         run(options, history)
     finally:
-        shutil.rmtree(options.folder / "backups", ignore_errors=True)
+        for name in ("backups", "disks"):
+            shutil.rmtree(options.folder / name, ignore_errors=True)
     return checker.report(history.path, *options.folder.glob("*.log"))
 
 

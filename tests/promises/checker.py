@@ -23,15 +23,15 @@ MOST_BLOCK_SENDS = 8
 TRIVIAL_NAME = "mirror-2"
 TELLING_COUNTERS = ("repairs", "restarts", "rollbacks", "snapshots",
                     "regions", "trees_sent", "findings_read", "thunks_copied", "abandoned_copies",
-                    "loans_taken_back", "standstills")
+                    "loans_taken_back", "standstills", "table_shards_lent", "spilled_bytes")
 # For the store and for memory. A fault excuses these standstills, and no other.
 WAITS_THAT_END = ("needs input from the store", "is set aside")
-SUBMITTING = ("submit", "run")
+SUBMITTING = ("submit", "run", "resume")
 ENDS = ("saved", "failed", "cancelled", "deleted")
 READING = ("result", "run", "watch")
 EXIT_CODES = {kind: {0, 1, REFUSED} for kind in ("result", "status", "cancel", "delete", "watch", "get")} | {
     "submit": {0, REFUSED, UNKNOWN}, "run": {0, 1, REFUSED, UNKNOWN}, "push": {0, REFUSED, UNKNOWN},
-    "jobs": {0, REFUSED}}
+    "resume": {0, 1, REFUSED, UNKNOWN}, "jobs": {0, REFUSED}, "put": {0, REFUSED}, "data": {0, REFUSED}}
 # What `result`, `status` and the others mean by exit code 1. Any other message is the job's own error.
 MESSAGES = {"there is no job": "absent", "has been deleted": "deleted", "was deleted": "deleted",
             "was cancelled": "cancelled", "has no result yet": "unfinished"}
@@ -92,7 +92,7 @@ class Story:
     def __init__(self, events, listings):
         self.events = events
         self.first = events[0]
-        self.acknowledgements = self.succeeded("submit")
+        self.acknowledgements = self.succeeded("submit", "resume")
         self.ids = {event.job for event in self.acknowledgements}
         self.sightings = [(event, state) for event in events if (state := state_shown(event))]
         self.sightings += [(listing, plain(listing.listed.get(job, "unlisted")))
@@ -280,6 +280,30 @@ def pushed_version_is_never_lost(record):
             yield event, f"{event.module} is denied"
 
 
+def stored_data_is_never_lost(record):
+    """Each `put` has new bytes. That a job reads the right ones is checked by its answer."""
+    puts = [event for event in record.of("put") if event.code == 0]
+    for first, second in itertools.combinations(puts, 2):
+        if first.data == second.data and before(first, second) and second.version <= first.version:
+            yield second, f"version {second.version} follows {first.version}"
+    deletions = {(event.data, event.version): event for event in record.of("data") if event.version}
+    for listing in [event for event in record.of("data") if event.code == 0 and not event.version]:
+        for put in [put for put in puts if put.data == listing.data and before(put, listing)]:
+            deletion = deletions.get((put.data, put.version))
+            if put.version not in listing.versions and (not deletion or before(listing, deletion)):
+                yield listing, f"{put.data}={put.version} is missing"
+            if put.version in listing.versions and deletion and deletion.code == 0 and before(deletion, listing):
+                yield listing, f"{put.data}={put.version} was deleted, and is back"
+
+
+def snapshot_can_be_resumed(record):
+    """Only jobs that showed a snapshot are resumed. One may have ended by itself just as it was cancelled."""
+    ended = {job for story in record.stories if story.shown("saved", "failed") for job in story.ids}
+    for event in record.of("resume"):
+        if event.code == 1 and event.words[-1] not in ended:
+            yield event, f"job {event.words[-1]} had a snapshot"
+
+
 def commands_end_as_documented(record):
     for event in record.commands:
         if event.code is None:
@@ -314,8 +338,9 @@ def no_process_dies_unless_killed(record):
 RULES = [right_answer, no_partial_result, preview_is_a_prefix, get_gives_what_was_sent,
          acknowledged_job_is_never_denied, outcome_is_never_lost, one_key_names_one_job, refused_job_never_runs,
          refusal_without_a_majority, two_replicas_suffice, no_repair_without_a_fault, users_are_kept_apart,
-         cancellation_holds, deletion_holds, pushed_version_is_never_lost, commands_end_as_documented,
-         progress_after_healing, no_wait_is_forgotten, no_process_dies_unless_killed]
+         cancellation_holds, deletion_holds, pushed_version_is_never_lost, stored_data_is_never_lost,
+         snapshot_can_be_resumed, commands_end_as_documented, progress_after_healing, no_wait_is_forgotten,
+         no_process_dies_unless_killed]
 
 
 def violations(record):
@@ -336,7 +361,7 @@ def summary(record):
         "results_read": sum(event.code == 0 for event in record.of(*READING)),
         "not_trivial": len({event.job for event in record.of("submit") if event.job and event.task != TRIVIAL_NAME}),
         "previews": sum(event.output_bytes > 0 for event in record.of("watch")),
-        "gets": sum(event.code == 0 for event in record.of("get")),
+        **{f"{kind}s": sum(event.code == 0 for event in record.of(kind)) for kind in ("get", "put", "resume")},
         **{f"with_{counter}": len({event.job for event in last if event.counters.get(counter)})
            for counter in TELLING_COUNTERS},
         **Counter(event.state for event in last),

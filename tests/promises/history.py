@@ -53,6 +53,7 @@ class Event:
     right_start_digest: str = ""  # Of as many bytes of the right output as were received.
     right_files: list = field(default_factory=list)  # For `get`: the digests of what was submitted or pushed.
     module: str = ""
+    data: str = ""  # A name of stored data.
 
     # Received.
     code: int | None = 0  # None if the command hung.
@@ -65,7 +66,8 @@ class Event:
     counters: dict = field(default_factory=dict)
     listed: dict = field(default_factory=dict)  # From a job's id to its state.
     files: list = field(default_factory=list)  # The digests of what `get` wrote.
-    version: int = 0
+    version: int = 0  # For `data --delete`, sent.
+    versions: list = field(default_factory=list)  # Those that `data` listed.
 
 
 class History:

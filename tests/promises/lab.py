@@ -36,7 +36,7 @@ class Member:
     """A machine with one replica or node. Starting, killing, pausing and resuming do nothing if already done.
     They apply to its children too, since a replica's compiler writes to the disk."""
 
-    def __init__(self, lab, name, host, words):
+    def __init__(self, lab, name, host, words, is_in_memory=True):
         self.lab, self.name, self.host = lab, name, host
         self.is_replica = words[0] == "replica"
         self.disk = lab.folder / "disks" / name
@@ -46,7 +46,9 @@ class Member:
         self.process = None
         self.away_since = None
         self.disk.mkdir(parents=True)
-        system("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", name, self.disk)
+        self.is_in_memory = is_in_memory
+        if is_in_memory:
+            system("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", name, self.disk)
         self.holder = subprocess.Popen(["unshare", "--net", "sleep", "infinity"])
         self.enter = ["nsenter", f"--net=/proc/{self.holder.pid}/ns/net"]
         self.plug_in()
@@ -136,14 +138,16 @@ class Member:
         return False
 
     def resize_disk(self, size_bytes=DISK_BYTES):
-        system("mount", "--options-mode=ignore", "-o", f"remount,size={size_bytes}", self.disk)
+        if self.is_in_memory:
+            system("mount", "--options-mode=ignore", "-o", f"remount,size={size_bytes}", self.disk)
 
     def files(self):
         return sorted(path for path in self.data.rglob("*") if path.is_file())
 
 
 class Lab:
-    def __init__(self, folder: Path, nodes, threads, node_memory, history):
+    def __init__(self, folder: Path, nodes, threads, node_memory, history, own_disks=False):
+        """A node spills, and keeps its partners' snapshots, only with `own_disks`. Those cannot be filled."""
         self.folder, self.history = folder, history
         # Parts of snapshots then go both to the replicas and to the folder.
         self.operator = Lazuli(LAZULI_CLUSTER=folder, LAZULI_SMALL_PART_BYTES=2000)
@@ -157,8 +161,9 @@ class Lab:
         system("ip", "link", "set", "switch", "up")
         system("nft", FILTER)
         self.replicas = [Member(self, f"replica{index}", f"10.0.0.{10 + index}", ["replica"]) for index in range(3)]
-        node_words = ["node", "--single", "--node-memory", node_memory, "--snapshots", self.snapshots, "--threads"]
-        self.nodes = [Member(self, f"node{index}", f"10.0.0.{20 + index}", [*node_words, count])
+        shared = [] if own_disks else ["--snapshots", self.snapshots]
+        node_words = ["node", "--single", "--node-memory", node_memory, *shared, "--threads"]
+        self.nodes = [Member(self, f"node{index}", f"10.0.0.{20 + index}", [*node_words, count], not own_disks)
                       for index, count in zip(range(nodes), itertools.cycle(threads))]
         self.members = self.replicas + self.nodes
         self.entrances = {member.host: member.enter for member in self.members} | {CLIENT_HOST: []}
@@ -187,6 +192,10 @@ class Lab:
         """Whether every node has joined, and every replica has merged since it last started."""
         joined = self.operator.node_names()
         return joined == sorted(node.name for node in self.nodes) and all(map(has_merged, self.replicas))
+
+    def snapshot_files(self):
+        folders = [self.snapshots, *(node.data / "snapshots" for node in self.nodes)]
+        return sorted(path for folder in folders for path in folder.glob("*/*/*"))
 
     def add_user(self, name):
         path = self.folder / f"{name}.toml"

@@ -244,7 +244,7 @@ class Nemesis:
         with contextmanager(self.crash)(self.lab.nodes) as victims:
             # How many files there are depends on timing, and must not shift the later choices.
             chance = random.Random(self.chance.random())
-            for path in sorted(self.lab.snapshots.glob("*/*/*")):
+            for path in self.lab.snapshot_files():
                 if (draw := chance.random()) < 0.1:
                     path.unlink()
                 elif draw < 0.3:

@@ -42,6 +42,7 @@ class Job:
     id: str = ""
     may_exist: bool = False
     finished: bool = False
+    is_repeatable: bool = True  # By `submit`.
 
 
 def name_of(job):
@@ -148,6 +149,7 @@ class Recorder:
 
         event = self.record("status", ["--json", name_of(job)], job, parse=parse)
         job.finished |= event.code != REFUSED and event.state not in UNFINISHED
+        return event
 
     def cancel(self, job):
         self.record("cancel", [name_of(job)], job)
@@ -205,6 +207,7 @@ class Recorder:
         if not acknowledged or len(unfinished) < self.most_unfinished and chance.random() < 0.5:
             return self.new_job(chance)
         recent, old = chance.choice(unfinished or acknowledged[-5:]), chance.choice(acknowledged)
+        repeatable = [job for job in self.known if job.may_exist and job.is_repeatable]
         actions = [
             (30, lambda: self.status(recent)),
             (15, lambda: self.result(recent)),
@@ -218,7 +221,7 @@ class Recorder:
             (1, lambda: self.pinned and self.get_module(chance.choice(self.pinned))),
             (1, lambda: self.cancel(old)),
             (2, lambda: old.finished and self.delete(old)),
-            (8, lambda: self.submit(chance.choice([job for job in self.known if job.may_exist][-10:]))),
+            (8, lambda: repeatable and self.submit(chance.choice(repeatable[-10:]))),
             (4, self.jobs),
             (1, self.push_a_version),
             (0.5, self.push_an_importer),
@@ -264,12 +267,13 @@ class Recorder:
             self.result(job, "--wait")
             self.status(job)
 
-    def work(self, clients, seed):
-        """Loads the cluster until it has been healed, and then settles every job that may exist."""
-        with ThreadPoolExecutor(clients + 1) as pool:
-            trickle = pool.submit(self.trickle)
+    def work(self, clients, seed, *others):
+        """Loads the cluster until it has been healed, as do the `others`, and then settles every job that may exist."""
+        with ThreadPoolExecutor(clients + 1 + len(others)) as pool:
+            loads = [pool.submit(load) for load in (self.trickle, *others)]
             list(pool.map(lambda index: self.client(f"{seed}-{self.user}-{index}"), range(clients)))
-            trickle.result()
+            for load in loads:
+                load.result()
             self.submit_one()
             list(pool.map(self.settle, [job for job in self.known if job.may_exist]))
         self.push_a_version()

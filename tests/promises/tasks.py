@@ -5,7 +5,7 @@ import re
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from catalogue import workloads
+from catalogue import FOLDER, workloads
 from harness import ENDLESS
 from programs import REPOSITORY
 from stress import idiom_names, IDIOMS
@@ -15,6 +15,7 @@ MIXED = HERE / "Mixed.hs"
 TANGLE = HERE / "Tangle.hs"
 STATE = REPOSITORY / "tests/simulation/state/Main.hs"
 COUNTERS = REPOSITORY / "tests/cluster/programs/Counters.hs"
+OVERFLOW = REPOSITORY / "tests/simulation/Overflow.hs"
 TANGLE_MEMORY = "128M"
 # These last long enough for a fault to strike while their data is spread over the nodes.
 LONGER = {
@@ -40,6 +41,11 @@ SHARING = {
     "minimise": {"tsp": "16 1", "jobshop": "8 6 2", "maxclique": "150 80 1"},
     "st": {"rounds": "1 20 32 20 300000", "games": "6 6 16 20 300000", "tables": "1 3 16 500000 300000"},
 }
+TABLES = {"visited": "4 2", "protocol": "7 5", "puzzle": "20", "hot": "hot 500000 4", "heavy": "heavy 200000 4",
+          "tail": "300"}
+MEMOS = {"ones": "2000 30 24", "kalah": "9 2000"}
+# Each keeps about 60 MB, so it spills on smaller nodes.
+OVERFLOWS = {"kept": "kept 15 40", "lookups": "lookups 1200000 5", "forM": "forM 2500 12"}
 # Rounds, width, size and work: from many rounds of small values to a few of large ones.
 TANGLES = [(60, 40, 30, 100_000), (40, 8, 300, 600_000), (20, 24, 2000, 600_000), (10, 12, 20_000, 2_000_000),
            (4, 12, 100_000, 1_000_000)]
@@ -54,7 +60,7 @@ class Task:
     right_output: bytes = field(default=b"", repr=False)  # If it fails, what it has printed by then.
     right_error: str = ""
     options: tuple = ()
-    parts: tuple = ()  # The contents of its attached files and pinned modules.
+    parts: tuple = ()  # The contents of its attached files, data and pinned modules.
 
 
 def lines(items):
@@ -65,9 +71,17 @@ def random_rows(count):
     return [random.Random(row).randbytes(2000).hex() for row in range(count)]
 
 
+def mirror_of(rows):
+    return Task(f"mirror-{len(rows)}", MIXED, ["mirror", "8"], lines(rows), lines(row[::-1] for row in rows))
+
+
 def mirror(count):
-    rows = random_rows(count)
-    return Task(f"mirror-{count}", MIXED, ["mirror", "8"], lines(rows), lines(row[::-1] for row in rows))
+    return mirror_of(random_rows(count))
+
+
+def data_task(name, version, rows):
+    return Task(f"data-{len(rows)}", MIXED, [f"file:{name}", "8"], right_output=lines(row[::-1] for row in rows),
+                options=("--data", f"{name}={version}"), parts=(lines(rows),))
 
 
 def attached(folder, count):
@@ -155,5 +169,9 @@ def choose_tasks(lazuli, chance, options, folder):
     idioms = random.Random(options.seed).sample(idiom_names(), min(3 * options.sharing, len(idiom_names())))
     programs = [(f"idiom-{name}", IDIOMS, f"{name} {options.seed} 8 20000") for name in idioms]
     programs += [("idiom-counters", COUNTERS, "10000 300 1000000")]
+    for group, cases in (("tables", TABLES), ("memo", MEMOS), ("overflow", OVERFLOWS)):
+        for name in random.Random(options.seed).sample(sorted(cases), min(2 * options.sharing, len(cases))):
+            source = OVERFLOW if cases is OVERFLOWS else workloads(FOLDER.with_name(group))[name].main
+            programs.append((f"{group}-{name}", source, cases[name]))
     tasks += [evaluated_task(lazuli, *program) for program in programs if re.search(options.tasks, program[0])]
     return [task for task in tasks if re.search(options.tasks, task.name)]

@@ -23,7 +23,7 @@ add_test(NAME simulation_rollbacks_of_selectors COMMAND simulate --seeds 500 --f
 # Parts that lack values come together with the root's.
 add_test(NAME simulation_rollbacks_of_chains COMMAND simulate --seeds 400 --faults rollbacks --shapes
                                                      "idioms chains map")
-add_test(NAME simulation_regions COMMAND simulate --seeds 320 --shapes regions)
+add_test(NAME simulation_regions COMMAND simulate --seeds 460 --shapes regions)
 add_test(NAME simulation_tables COMMAND simulate --seeds 280 --shapes tables)
 add_test(NAME simulation_memos COMMAND simulate --seeds 144 --shapes memos)
 add_test(NAME simulation_streams COMMAND simulate --seeds 110 --shapes streams)
@@ -38,6 +38,8 @@ foreach(subject rollback scheduling memory spill memo laziness delivery search l
   add_dependencies(${subject}_test lazuli-compile)
   add_test(NAME ${subject} COMMAND ${subject}_test)
 endforeach()
+
+target_sources(rollback_test PRIVATE epochs_test.cc)
 
 # These two take as long as the rest of it.
 set(long_rollbacks *OutliveTwoRoots:*ARootThatDrains*)

@@ -1,11 +1,15 @@
--- Heaps that outgrow their nodes. Arguments: MODE N PASSES.
+-- Heaps that outgrow their nodes. Arguments: MODE N PASSES [SIZE].
 --   kept     `main` alone builds a tree of 2^N leaves of 60 thunks, 2 kB each. In each pass, sparks search all
 --            of it, and evaluate one thunk in every leaf
 --   dropped  prints the same, and keeps no tree
 --   lookups  a map of N numbers is built in order, and PASSES thousand of them are read in no order
+--   leak     N numbers are inserted into a map in no order
+--   pairs    sparks make N boxed arrays of SIZE numbers, and in each pass others read two at a time, element by element
+--   table    sparks read a lazy array of N lists of 600 bytes, each of which needs two earlier ones
 --   forM     N boxed arrays of 24 kB are made by a loop in IO
 import Control.Monad
 import Control.Parallel
+import Control.Parallel.Strategies
 import Data.Array
 import Data.Bits
 import Data.List (foldl')
@@ -40,13 +44,25 @@ row seed = let xs = take 1000 (iterate (mix 1) seed) in foldl' (flip seq) () xs 
 main :: IO ()
 main = do
   mode : numbers <- getArgs
-  let [n, passes] = map read numbers
+  let n : passes : more = map read numbers
+      size = head more
   case mode of
     "kept" -> let tree = grow n 1 in tree `pseq` forM_ [1 .. passes] (\pass -> print (search pass n tree))
     "dropped" -> forM_ [1 .. passes] (\pass -> print (imagine pass n 1))
     "lookups" -> do
       let table = foldl' (\m i -> M.insert i (mix 0 i) m) M.empty [0 .. n - 1]
       print (foldl' (\a i -> mix i (table M.! (a `mod` n))) 0 [1 .. 1000 * passes])
+    "leak" -> print (M.size (foldl' (\m i -> M.insert (mix 0 i) i m) M.empty [1 .. n]))
+    "pairs" -> do
+      let rows = parMap rdeepseq (\i -> listArray (1, size) (iterate (mix 1) i)) [1 .. n]
+          meet (a, b) = foldl' mix 0 (listArray (1, size) [a ! i + b ! i | i <- [1 .. size]])
+      forM_ [1 .. passes] (\pass -> print (sum (parMap rseq meet (zip rows (drop (7 * pass) rows)))))
+    "table" -> do
+      let table = listArray (0, n) (map entry [0 .. n])
+          entry 0 = [1 .. 24]
+          entry i = zipWith mix (table ! (i `div` 2)) (table ! (i `div` 3)) `using` rdeepseq
+          part pass from = foldl' mix pass [sum (table ! i) | i <- [from .. min n (from + 99)]]
+      forM_ [1 .. passes] (\pass -> print (sum (parMap rseq (part pass) [0, 100 .. n])))
     _ -> do
       rows <- forM [1 .. n] (\i -> return $! row i)
       forM_ [1 .. passes] (\pass -> print (foldl' (foldl' mix) pass rows))

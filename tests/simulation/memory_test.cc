@@ -32,25 +32,6 @@ class Lab : public Trial {
     }
     return store::counter(tally.stats(), name);
   }
-  // Once the root of the run with sparks is nearly full, sends it entries that take it over its limit. It can
-  // drop them, so it crawls. Returns whether it sent any.
-  bool top_up_first_run(size_t limit_bytes) {
-    constexpr int kEntries = 5000;
-    constexpr size_t kEntriesBytes = size_t{150} << 10;
-    if (!root()) return false;
-    for (const auto& [run, job] : node(*root())->node().jobs()) {
-      worker::Evaluation* evaluation =
-          job->is_root() && !job->spec().is_frugal() ? job->evaluation() : nullptr;
-      if (evaluation == nullptr || evaluation->used_bytes() + kEntriesBytes < limit_bytes) continue;
-      memo::EntryBatch batch;
-      for (int i = 0; i < kEntries; ++i)
-        batch.add(memo::Digest::of(memo::Digest::Of::kThunk, std::to_string(i)), "v");
-      evaluation->global_heap().on_message({}, std::string("\xfe\0\0", 3).append(batch.view()));
-      evaluation->global_heap().collect();
-      return true;
-    }
-    return false;
-  }
   uint64_t deposited_bytes(size_t node) {
     return heaps(node).empty() ? 0 : heaps(node).front()->counters().deposited_bytes;
   }
@@ -228,14 +209,57 @@ TEST(Crawling, ARunThatHoversAtItsLimitGivesWayToOneWithoutSparks) {
   EXPECT_LT(most_collections, 170);
 }
 
+// Makes a run crawl, whatever its program does. Bytes that cannot leave fill its root almost to the limit,
+// and entries that it can drop keep taking it over.
+class Brake : private heap::Roots {
+ public:
+  // Returns once that run has ended. It must outlive the lab.
+  void apply(Lab& lab, size_t limit_bytes) {
+    constexpr int kEntries = 5000;
+    constexpr size_t kRoomBytes = size_t{64} << 10;
+    memo::EntryBatch batch;
+    for (int i = 0; i < kEntries; ++i)
+      batch.add(memo::Digest::of(memo::Digest::Of::kThunk, std::to_string(i)), "v");
+    worker::Evaluation* root = root_with_sparks(lab);
+    ASSERT_NE(root, nullptr);
+    heap::Heap& heap = root->machine().heap();
+    heap.collect(true);
+    ballast_ = heap.make_bytes(std::string(limit_bytes - kRoomBytes - heap.statistics().live_bytes, 'b'));
+    heap.add_roots(this);
+    for (; root != nullptr; root = root_with_sparks(lab)) {
+      root->global_heap().on_message({}, std::string("\xfe\0\0", 3).append(batch.view()));
+      root->global_heap().collect();
+      lab.network().run_for(500us);
+    }
+  }
+
+ private:
+  static worker::Evaluation* root_with_sparks(Lab& lab) {
+    if (!lab.root()) return nullptr;
+    for (const auto& [run, job] : lab.node(lab.root().value_or(0))->node().jobs()) {
+      if (job->is_root() && !job->spec().may_crawl()) return job->evaluation();
+    }
+    return nullptr;
+  }
+  void trace(heap::Collector& collector) override { collector.trace(ballast_); }
+
+  Value ballast_;
+};
+
+// The job sparks, and then makes a list that fits nowhere. It takes two runs to show that.
 TEST(Crawling, AJobDoesNotFailForARunThatWasGivenUp) {
-  const Program program =
-      Program::compile(std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Brim.hs", {"8000"});
-  Lab lab(program, 2, 4 * kMiB);
-  for (int steps = 0; steps < 100 && !lab.run_until_answered(lab.network().now() + 500us);)
-    steps += lab.top_up_first_run(4 * kMiB) ? 1 : 0;
-  EXPECT_THAT(lab.final_answer().error, HasSubstr("needs more than its limit"));
-  EXPECT_EQ(later_runs(lab.stats()), 3);
+  for (const char* length : {"400000", "5000000"}) {
+    const Program program = Program::compile(
+        std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Late.hs", {"20000000", length});
+    for (const bool crawls : {false, true}) {
+      Brake brake;
+      Lab lab(program, 2, 4 * kMiB);
+      lab.network().run_for(1s);
+      if (crawls) brake.apply(lab, 4 * kMiB);
+      EXPECT_THAT(lab.final_answer().error, HasSubstr("needs more than its limit"));
+      EXPECT_EQ(later_runs(lab.stats()), crawls ? 3 : 1) << length;
+    }
+  }
 }
 
 // scale-9. Late in its life the job makes a list of 1.2 times the limit. Before that, guests come and go.

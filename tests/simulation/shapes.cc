@@ -117,12 +117,29 @@ constexpr std::array kTables{
 };
 
 constexpr std::array kRegions{
-    Line{"regions", "arrays 600", 8},    Line{"regions", "lists 900", 8},  Line{"regions", "maps 900", 8},
-    Line{"regions", "unboxed 2000", 4},  Line{"regions", "probes 600", 4}, Line{"regions", "versions 800", 8},
-    Line{"regions", "crumbs 900", 4},    Line{"regions", "graph 400", 4},  Line{"regions", "knot 900", 4},
-    Line{"regions", "selectors 500", 4}, Line{"regions", "exits 900", 8},  Line{"regions", "state 900", 4},
-    Line{"regions", "search 700", 4},    Line{"regions", "error 900", 4},  Line{"regions", "unneeded 900", 4},
+    Line{"regions", "arrays 600", 8},
+    Line{"regions", "lists 900", 8},
+    Line{"regions", "maps 900", 8},
+    Line{"regions", "unboxed 2000", 4},
+    Line{"regions", "probes 600", 4},
+    Line{"regions", "versions 800", 8},
+    Line{"regions", "crumbs 900", 4},
+    Line{"regions", "graph 400", 4},
+    Line{"regions", "knot 900", 4},
+    Line{"regions", "selectors 500", 4},
+    Line{"regions", "exits 900", 8},
+    Line{"regions", "state 900", 4},
+    Line{"regions", "search 700", 4},
+    Line{"regions", "error 900", 4},
+    Line{"regions", "unneeded 900", 4},
     Line{"regions", "loop 900", 4},
+    Line{"regions", "appends 400", 4},
+    Line{"regions", "appends-index 400", 4},
+    Line{"regions", "appends-endless 400", 4},
+    Line{"regions", "appends-unneeded 400", 4},
+    Line{"regions", "appends-error 400", 4},
+    Line{"regions", "appends-state 400", 4},
+    Line{"regions", "appends-knot 400", 4},
 };
 
 constexpr std::array kMemos{

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "simulation/known_bug.h"
 #include "simulation/scratch_vault.h"
 #include "simulation/trial.h"
 #include "store/encoding.h"
@@ -13,7 +14,6 @@ using testing::HasSubstr;
 
 constexpr size_t kMiB = size_t{1} << 20;
 
-// On nodes of 2 MiB.
 class Spilling : public testing::Test {
  protected:
   void start(size_t nodes, size_t disk_bytes, std::vector<std::string> arguments,
@@ -23,12 +23,12 @@ class Spilling : public testing::Test {
         std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation" / file, std::move(arguments)));
     const ClusterOptions options{.nodes = nodes,
                                  .settings = {.evaluators = 2,
-                                              .memory_limit_bytes = 2 * kMiB,
+                                              .memory_limit_bytes = memory_bytes_,
                                               .disk_bytes = disk_bytes,
                                               .snapshots = {.vault = vault_.options(), .interval = interval_},
                                               .nursery_bytes = 64 << 10,
                                               .safe_points_per_run = 500},
-                                 .slice = 1ms};
+                                 .slice = slice_};
     cluster_ = std::make_unique<Cluster>(1, options, *program_);
     cluster_->submit({});
   }
@@ -39,7 +39,7 @@ class Spilling : public testing::Test {
   double counter(const char* name) { return store::counter(cluster_->status().stats(), name); }
   uint64_t later_runs() { return simulation::later_runs(cluster_->status().stats()); }
   // Runs until it has spilled so much.
-  SimWorker& root_after(size_t bytes) {
+  SimWorker* find_root_after(size_t bytes) {
     SimWorker* root = nullptr;
     cluster_->run_until_answered(kNever, [&] {
       if (!cluster_->root() || cluster_->heaps(cluster_->root().value_or(0)).empty()) return false;
@@ -49,11 +49,18 @@ class Spilling : public testing::Test {
       if (store::counter(tally.stats(), "spilled_bytes") > static_cast<double>(bytes)) root = worker;
       return root != nullptr;
     });
+    return root;
+  }
+
+  SimWorker& root_after(size_t bytes) {
+    SimWorker* root = find_root_after(bytes);
     LAZULI_CHECK(root != nullptr);
     return *root;
   }
 
   Duration interval_ = 1h;
+  size_t memory_bytes_ = 2 * kMiB;
+  Duration slice_ = 1ms;
   ScratchVault vault_;
   std::unique_ptr<Program> program_;
   std::unique_ptr<Cluster> cluster_;
@@ -94,6 +101,36 @@ TEST_F(Spilling, AJobThatPassesItsAllowanceFailsAndNamesIt) {
   ASSERT_TRUE(cluster_->run_until_answered(cluster_->network().now() + 1h));
   EXPECT_THAT(cluster_->answer().error, HasSubstr("unevaluated expressions"));
   EXPECT_THAT(cluster_->answer().error, HasSubstr("--node-disk allows 4 MiB"));
+}
+
+TEST_F(Spilling, ALeakIntoAMapFailsLongBeforeItFillsItsAllowance) {
+  slice_ = 5us;
+  start(1, 8 * kMiB, {"leak", "1000000000", "0"});
+  const bool has_ended = find_root_after(64 * kMiB) == nullptr;
+  KNOWN_BUG(EXPECT_TRUE(has_ended), "has_ended");
+}
+
+TEST_F(Spilling, ArraysThatOtherNodesHoldGoToo) {
+  start(3, 16 * kMiB, {"pairs", "110", "2", "2000"});
+  expect_right_answer();
+  EXPECT_EQ(later_runs(), 0);
+  EXPECT_LT(counter("major_collections"), 400);
+}
+
+TEST_F(Spilling, AFullNodeKeepsTheCopiesThatATaskIsReading) {
+  memory_bytes_ = 16 * kMiB;
+  start(3, 128 * kMiB, {"pairs", "48", "2", "30000"});
+  expect_right_answer();
+  EXPECT_EQ(later_runs(), 0);
+  EXPECT_LT(cluster_->status().stats().graph_bytes_sent(), 150 * kMiB);
+}
+
+TEST_F(Spilling, OrSpillsThemIfTheyOutgrowIt) {
+  memory_bytes_ = 16 * kMiB;
+  start(3, 128 * kMiB, {"table", "45000", "2"});
+  expect_right_answer();
+  EXPECT_EQ(later_runs(), 0);
+  EXPECT_LT(cluster_->status().stats().graph_bytes_sent(), 200 * kMiB);
 }
 
 TEST_F(Spilling, PeersStandInForADiskThatFills) {

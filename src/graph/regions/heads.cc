@@ -15,8 +15,11 @@ constexpr size_t kLeastPartWords = 96;
 constexpr size_t kLeastOutboxWords = 512;
 constexpr size_t kLeastProbeSteps = 256;
 constexpr size_t kStepsPerHole = 4;
+constexpr size_t kFreeNamed = 4;
+constexpr size_t kStepsPerNamed = 16;
 constexpr size_t kMentionWords = 8;
 constexpr size_t kSampledElements = 64;
+constexpr size_t kMostScannedElements = 4096;
 constexpr size_t kEstimateSteps = 256;
 constexpr int kHeadDepth = 3;
 constexpr int kClosureDepth = 3;
@@ -204,6 +207,8 @@ Heads::Verdict Heads::probe(Value value, size_t least_words, bool is_familiar) {
   const size_t least_steps = is_familiar ? 0 : std::max(least_words / 2, kLeastProbeSteps);
   size_t words = 0;
   size_t holes = 0;
+  size_t named = 0;
+  bool is_all_sent = use_ == Use::Fetched;
   // Its seal will show whether the thunks below it are its own, or an input's.
   const bool may_be_outbox = use_ != Use::Input && value.is_evaluated() && !value.is_immediate() &&
                              value.kind() == Kind::Array && is_directory(value);
@@ -230,14 +235,22 @@ Heads::Verdict Heads::probe(Value value, size_t least_words, bool is_familiar) {
       words += kMentionWords;
       continue;
     }
+    // Packets have cut this graph, and go on with it. A region would send again what their reader has.
+    if (is_all_sent && can_mark(object) && header.pointer_count() > 0) {
+      is_all_sent = has_mark(header, Mark::Sent);
+      if (is_all_sent && has_mark(header, Mark::Named) && ++named > kFreeNamed + steps / kStepsPerNamed)
+        return Verdict::Lazy;
+    }
     words += header.words();
     const size_t count = header.pointer_count();
     // Many nodes may want a part of it.
     if (steps <= kMaxRecordFields && use_ != Use::Input && header.kind() == Kind::Array &&
         count > kSampledElements)
       least_words = std::min(least_words, kLeastOutboxWords);
+    // Most columns of an outbox may be empty.
     const size_t stride = 1 + count / kSampledElements;
     for (size_t i = count; i > 0; i -= std::min(i, stride)) {
+      while (count <= kMostScannedElements && i > 1 && object.pointer(i - 1).is_immediate()) --i;
       if (!object.pointer(i - 1).is_immediate()) pending_.push_back(object.pointer(i - 1));
     }
   }

@@ -49,6 +49,14 @@ void Origins::gather() {
   }
 }
 
+void Origins::forget_own() {
+  gather();
+  for (List* list : {&young_, &old_}) {
+    for (const Item& item : list->take())
+      item.region->is_own() ? item.cell().store(Value{}) : list->items.push_back(item);
+  }
+}
+
 void Origins::sweep(const heap::Collector& collector) {
   gather();
   const std::vector<Item> young = young_.take();

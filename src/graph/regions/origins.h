@@ -54,6 +54,9 @@ class Origins {
     return old_.items.size() * sizeof(Item) + old_.index.capacity() * sizeof(Index::value_type);
   }
 
+  // Empties the cells of this node's own regions, so that their objects can be spilled. It needs a pause.
+  void forget_own();
+
   // A step of a collection. A major one empties the cells of the regions that are cut off.
   void sweep(const heap::Collector& collector);
 

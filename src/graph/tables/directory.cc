@@ -147,6 +147,31 @@ void Directory::forget_values(const std::function<bool(Entry)>& is_chosen) {
   });
 }
 
+std::vector<Entry> Directory::box_values(const std::function<bool(Entry)>& is_chosen) {
+  std::vector<Entry> boxed;
+  for_each(Flag::Pinned, [&](Entry entry) {
+    if (!is_chosen(entry)) return;
+    const Value box = heap_.allocate(Header::make(Kind::Constructor, 0, 1, 0), /*is_lasting=*/true);
+    box.pointer(0) = value(entry);
+    page(entry).values[entry % kPageEntries] = box;
+    boxed.push_back(entry);
+  });
+  return boxed;
+}
+
+void Directory::unbox_values(const std::vector<Entry>& boxed) {
+  for (const Entry entry : boxed) {
+    if (!is_bound(entry)) continue;
+    const Value object = page(entry).values[entry % kPageEntries] = value(entry).pointer(0);
+    if (!object.is_evaluated()) {
+      clear(entry, Flag::Copy);
+      set(entry, Flag::Spent);
+    }
+    if (has(entry, Flag::Copy)) index_.set(object, entry);
+    if (heap_.is_young(object)) young_.push_back(entry);
+  }
+}
+
 void Directory::trace(heap::Collector& collector, Flag flag) {
   const auto keep = [&](Entry entry) {
     Value& value = page(entry).values[entry % kPageEntries];

@@ -161,6 +161,10 @@ class Directory {
   void forget_copies();
   // Likewise the objects of any origin that are `chosen`, as if they had been collected.
   void forget_values(const std::function<bool(Entry)>& is_chosen);
+  // What an entry points to cannot be spilled. So between these two calls, the chosen ones that are pinned
+  // point to boxes. If an object has left by the second, its address only leads to it from then on.
+  std::vector<Entry> box_values(const std::function<bool(Entry)>& is_chosen);
+  void unbox_values(const std::vector<Entry>& boxed);
   [[nodiscard]] std::vector<Entry> entries() const;
   [[nodiscard]] size_t page_count() const { return numbers_.size(); }
   [[nodiscard]] size_t bytes() const { return page_count() * sizeof(Page) + index_.bytes(); }

@@ -90,15 +90,16 @@ void Baler::keep(Value object) {
   mark(object);
 }
 
-void Baler::run(const BalingPlan& plan) noexcept {
+void Baler::run(const BalingPlan& plan, bool (*may_leave)(Header, size_t)) noexcept {
   plan_ = plan;
   plan_.bale_bytes = std::min(plan.bale_bytes, most_words_ * kWordBytes);
   first_number_ = number_ = bales_.add();
   for_each_mark([&](Value held) { *held.object() |= kStays; });
   for_each_mark([&](Value held) {
     if (header_of(held).kind() <= Kind::Selector) return;
-    for (const Value field : std::span(&held.pointer(0), header_of(held).pointer_count())) {
-      if (!is_literal(field)) keep(field);
+    for (size_t field = 0; field < header_of(held).pointer_count(); ++field) {
+      if (!is_literal(held.pointer(field)) && (may_leave == nullptr || !may_leave(header_of(held), field)))
+        keep(held.pointer(field));
     }
   });
   const auto settle_all = [&] {

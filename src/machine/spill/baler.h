@@ -31,8 +31,8 @@ class Baler {
  public:
   // Makes the first collection. If run() is to follow, nothing may change the heap in between.
   explicit Baler(Machine& machine);
-  // Half of it cannot be undone.
-  void run(const BalingPlan& plan) noexcept;
+  // Half of it cannot be undone. `may_leave` is asked of each field of a Remote: whether its readers test it.
+  void run(const BalingPlan& plan, bool (*may_leave)(Header remote, size_t field) = nullptr) noexcept;
 
  private:
   // The objects that stay, of one chunk of addresses.

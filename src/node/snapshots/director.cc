@@ -114,7 +114,10 @@ void Director::choose(std::vector<store::SnapshotSlot> slots) {
   for (const store::SnapshotSlot& slot : slots) files_.inherit(slot);
   for (store::SnapshotSlot& slot : slots) {
     const store::Snapshot& snapshot = slot.snapshot();
-    if (snapshot.parts().empty() ||
+    const bool needs_other_key = !snapshot.key_name().empty() &&
+                                 snapshot.key_name() != context_.vault.key_name() &&
+                                 std::ranges::any_of(snapshot.parts(), &store::SnapshotPart::has_file);
+    if (snapshot.parts().empty() || needs_other_key ||
         !policy::may_restore(troubles_, snapshot.troubles(), &slot == &slots.front()) ||
         !adopt_purpose(snapshot))
       continue;
@@ -315,6 +318,7 @@ void Director::commit(wire::Gathered gathered, Time now) {
   store::Snapshot& snapshot = *slot.mutable_snapshot();
   snapshot.set_folder(store::bytes_of(job_));
   snapshot.set_purpose(store::bytes_of(purpose_));
+  snapshot.set_key_name(context_.vault.key_name());
   snapshot.mutable_parts()->Swap(&parts);
   snapshot.set_printed_bytes(source_.printed_bytes() + gathering_.own_summary().output_bytes());
   snapshot.set_key_ranges(source_.key_ranges() + tree_.roster().size());

@@ -76,6 +76,15 @@ Vault::Portion read_portion(const fs::path& path, const Hash& key, const Hash& e
   return {std::move(pieces)};
 }
 
+// Whoever may write in the vault's folder could put a link in place of a cluster's or a job's. What is made
+// or removed through this descriptor is inside it all the same.
+Descriptor open_job_folder(const fs::path& folder) {
+  constexpr int kFlags = O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
+  Descriptor outer(open(folder.parent_path().c_str(), kFlags));
+  if (!outer.valid()) return outer;
+  return Descriptor(openat(outer.get(), folder.filename().c_str(), kFlags));
+}
+
 std::vector<fs::path> entries_of(const fs::path& folder) {
   std::vector<fs::path> paths;
   std::error_code error;
@@ -119,7 +128,9 @@ class Vault::Draft {
     attempt([&] {
       if (fdatasync(file_.get()) != 0) fail(path_);
       file_.close();
-      if (!final_path_.empty() && rename(path_.c_str(), final_path_.c_str()) != 0) fail(path_);
+      if (!final_path_.empty() && renameat(folder_.get(), path_.filename().c_str(), folder_.get(),
+                                           final_path_.filename().c_str()) != 0)
+        fail(path_);
       for (const fs::path& folder : {path_.parent_path(), path_.parent_path().parent_path()})
         fsync(Descriptor(open(folder.c_str(), O_RDONLY | O_CLOEXEC)).get());
     });
@@ -127,7 +138,7 @@ class Vault::Draft {
 
   void remove() {
     file_.close();
-    if (std::exchange(is_made_, false)) unlink(path_.c_str());
+    if (std::exchange(is_made_, false)) unlinkat(folder_.get(), path_.filename().c_str(), 0);
   }
 
   [[nodiscard]] const Hash& hash() const { return hash_; }
@@ -137,9 +148,13 @@ class Vault::Draft {
   void create() {
     std::error_code error;
     fs::create_directories(path_.parent_path(), error);
-    if (!final_path_.empty()) unlink(path_.c_str());  // An earlier life of this node may have left it.
-    file_ =
-        Descriptor(open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR | S_IRGRP));
+    folder_ = open_job_folder(path_.parent_path());
+    if (!folder_.valid()) fail(path_.parent_path());
+    const fs::path name = path_.filename();
+    // An earlier life of this node may have left it.
+    if (!final_path_.empty()) unlinkat(folder_.get(), name.c_str(), 0);
+    file_ = Descriptor(openat(folder_.get(), name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
+                              S_IRUSR | S_IWUSR | S_IRGRP));
     if (!file_.valid()) fail(path_);
     is_made_ = true;
   }
@@ -166,6 +181,7 @@ class Vault::Draft {
   fs::path path_;
   fs::path final_path_;
   Hash key_;
+  Descriptor folder_;
   Descriptor file_;
   bool is_made_ = false;
   uint64_t pieces_ = 0;
@@ -211,15 +227,19 @@ Vault::Vault(const Options& options, std::function<void()> wake)
       is_shared_(options.is_shared),
       has_thread_(options.has_thread),
       queue_(std::make_shared<Queue>()) {
-  constexpr size_t kNameDigits = 16;
   queue_->wake = std::move(wake);
-  if (!options.folder.empty()) folder_ = options.folder / Hash::of(key_.view()).hex().substr(0, kNameDigits);
+  if (!options.folder.empty()) folder_ = options.folder / key_name();
 }
 
 Vault::~Vault() {
   const std::scoped_lock lock(queue_->mutex);
   queue_->wake = nullptr;
   queue_->changed.notify_one();
+}
+
+std::string Vault::key_name() const {
+  constexpr size_t kDigits = 16;
+  return Hash::of(key_.view()).hex().substr(0, kDigits);
 }
 
 void Vault::run(Step step) {
@@ -302,8 +322,9 @@ void Vault::read_range(const Hash& job, const std::string& name, uint64_t offset
 void Vault::remove_if(const Hash& job, std::function<bool(const std::string&)> is_old) {
   if (!exists()) return;
   run([folder = folder_ / job.hex(), is_old = std::move(is_old)] {
+    const Descriptor opened = open_job_folder(folder);
     for (const fs::path& file : entries_of(folder)) {
-      if (is_old(file.filename())) unlink(file.c_str());
+      if (opened.valid() && is_old(file.filename())) unlinkat(opened.get(), file.filename().c_str(), 0);
     }
     return nullptr;
   });

@@ -53,6 +53,7 @@ class Vault {
 
   [[nodiscard]] bool exists() const { return !folder_.empty(); }
   [[nodiscard]] bool is_shared() const { return exists() && is_shared_; }
+  [[nodiscard]] std::string key_name() const;  // It tells keys apart, and is no secret.
 
   std::shared_ptr<Draft> begin(const Hash& job, const std::string& name);
   void append(const std::shared_ptr<Draft>& draft, std::string piece, std::function<void()> done);

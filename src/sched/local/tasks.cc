@@ -184,8 +184,9 @@ TaskRecord* Tasks::take(Band band) {
 
 void Tasks::release() {
   if (held() == nullptr) return;
+  const bool goes_first = should_finish_held();
   const std::scoped_lock guard(lock_);
-  enqueue(*seat().held.exchange(nullptr), /*is_fresh=*/false);
+  enqueue(*seat().held.exchange(nullptr), goes_first);
 }
 
 Tasks::Outlook Tasks::outlook() const {

@@ -224,6 +224,9 @@ class Tasks {
   [[nodiscard]] std::vector<TaskRecord*> hoarders() const;
   // Those with such a hoard that `main` may do without, in the order in which to end them.
   [[nodiscard]] std::vector<TaskRecord*> victims(uint64_t least_bytes) const;
+  // While more urgent tasks than this wait, the one that runs is seldom interrupted by another.
+  void limit_turns(size_t most) { most_in_turns_ = most; }
+  [[nodiscard]] bool should_finish_held() const;
 
  private:
   using State = TaskRecord::State;
@@ -302,6 +305,7 @@ class Tasks {
   mutable std::vector<Seat> seats_;
   std::array<std::atomic<TaskRecord*>, kShelves> shelves_{};
   std::atomic<TaskRecord*> root_ = nullptr;
+  size_t most_in_turns_ = SIZE_MAX;
   Counts counts_;
   alignas(heap::kCacheLineBytes) Stalls stalls_;
   alignas(heap::kCacheLineBytes) std::atomic<uint32_t> blocked_ = 0;

@@ -62,6 +62,8 @@ void FairShare::charge(JobKey key, Duration time) {
   if (found == jobs_.end()) return;
   Job& job = found->second;
   job.used += time;
+  // Or a stream of jobs that each end within their credit would leave none for a long one.
+  job.user->job_floor += time / static_cast<int64_t>(job.user->jobs + 1);
   charged_ += time;
   const double least_price = 1.0 / std::max(1, ready_users_ - 1);
   const double price = job.user->used < user_floor_ ? 1 : std::max(job.breadth.value_or(1), least_price);

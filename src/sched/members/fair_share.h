@@ -48,7 +48,7 @@ class FairShare {
  private:
   struct User {
     Duration used{};
-    Duration job_floor{};  // What the job that last ran had had.
+    Duration job_floor{};  // At least what the job that last ran had had.
     size_t jobs = 0;
     Duration arrived{};       // When they last came to have a job here, as a value of charged_.
     uint64_t last_ready = 0;  // The number of a choice.

@@ -22,6 +22,14 @@ uint64_t Tasks::hoard_bytes(const TaskRecord& task) const {
   return std::min(made_bytes(task), growth_bytes) + stack_bytes;
 }
 
+// What a stack points to cannot be spilled, so many tasks that take turns can fill a node with their buffers.
+bool Tasks::should_finish_held() const {
+  constexpr Duration kMostTurn = 100ms;
+  const TaskRecord* task = held();
+  return waiting(Band::kUrgent) > most_in_turns_ && task != nullptr && band(*task) == Band::kUrgent &&
+         task->ran_this_turn < kMostTurn;
+}
+
 std::vector<TaskRecord*> Tasks::hoarders() const {
   std::vector<TaskRecord*> found = all();
   std::erase_if(found, [](const TaskRecord* task) { return urgency(*task) == Urgency::kDemanded; });

@@ -15,6 +15,7 @@ namespace {
 
 constexpr size_t kMaxHoardBytes = size_t{512} << 20;
 constexpr size_t kLeastTrimmedBytes = size_t{64} << 20;
+constexpr size_t kLimitPerTaskInTurn = size_t{8} << 20;  // One that works on a table holds about 1 MiB.
 
 size_t full_bytes(size_t limit_bytes) { return limit_bytes / 4 * 3; }
 
@@ -128,7 +129,8 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
   const size_t found_bytes = held_bytes();
   scheduler_.settle(now);
   park_hoarders(limit_bytes);
-  if (!is_waiting() && used_bytes() > limit_bytes) note_overflow();
+  if (!is_waiting() && (needs_copies() ? is_overfull(limit_bytes) : used_bytes() > limit_bytes))
+    note_overflow();
   do {
     relieve(limit_bytes, now);
   } while (spilled_from_bytes_ && !spiller_.is_busy(now));
@@ -139,6 +141,8 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
   scheduler_.set_full(used_bytes() > full_bytes(limit_bytes));
   const bool has_spilled = machine_.bales().size() + machine_.bales().cellar().size() > 0;
   scheduler_.ballast().set_has_spilled(has_spilled);
+  scheduler_.tasks().limit_turns(
+      has_spilled || used_bytes() > limit_bytes / 2 ? limit_bytes / kLimitPerTaskInTurn : SIZE_MAX);
   is_overflowing_ = is_overflowing_ && has_spilled && !spiller_.was_mostly_copies();
   may_hurry_ = !scheduler_.is_speculating() && machine_.stack_bytes() < limit_bytes / 16 &&
                spiller_.has_disk_for(limit_bytes);
@@ -191,6 +195,28 @@ void MemoryGuard::park_all() {
   }
 }
 
+bool MemoryGuard::spills_copies(size_t limit_bytes) const {
+  return needs_copies() && spiller_.has_disk_for(limit_bytes / 2);
+}
+
+void MemoryGuard::shed(size_t limit_bytes) {
+  constexpr int kWorkPerCollection = 8;
+  const heap::Heap& heap = machine_.heap();
+  const Duration worked = scheduler_.worked() - worked_at_shedding_;
+  const Duration cost = collection_cost(heap);
+  if (worked > kWorkPerCollection * cost) vain_sheddings_ = std::min(vain_sheddings_, 1);
+  if (needs_copies() && !is_overfull(limit_bytes)) return;
+  const size_t before_bytes = used_bytes();
+  const uint64_t collections = heap.statistics().major_collections;
+  global_heap_.shed(is_overfull(limit_bytes));
+  if (heap.statistics().major_collections == collections) return;
+  spdlog::debug("shedding took a node from {} to {} bytes, after {} ms of work", before_bytes, used_bytes(),
+                worked / 1ms);
+  const bool was_vain = used_bytes() + limit_bytes / 8 > before_bytes || worked < cost;
+  vain_sheddings_ = was_vain ? vain_sheddings_ + 1 : 0;
+  worked_at_shedding_ = scheduler_.worked();
+}
+
 void MemoryGuard::relieve(size_t limit_bytes, Time now) {
   constexpr size_t kLeastGainParts = 64;
   constexpr size_t kRetryParts = 16;
@@ -198,7 +224,9 @@ void MemoryGuard::relieve(size_t limit_bytes, Time now) {
   if (used_bytes() > full_bytes(limit_bytes)) machine_.tables().spares().shed();
   while (used_bytes() > full_bytes(limit_bytes) && machine_.memo().shed()) {
   }
-  if (!before_bytes && used_bytes() > full_bytes(limit_bytes)) global_heap_.shed(is_overfull(limit_bytes));
+  const bool is_cramped = needs_copies() && is_overfull(limit_bytes);
+  const bool spills_first = is_cramped && spills_copies(limit_bytes) && stuck_at_bytes_ == 0;
+  if (before_bytes ? is_cramped : used_bytes() > full_bytes(limit_bytes) && !spills_first) shed(limit_bytes);
   if (used_bytes() > limit_bytes) machine_.tables().mailbox().shed();
   if (before_bytes) spdlog::debug("spilling took a node from {} to {} bytes", *before_bytes, used_bytes());
   if (!std::exchange(awaits_census_, false) && !before_bytes && used_bytes() > full_bytes(limit_bytes)) {
@@ -215,7 +243,8 @@ void MemoryGuard::relieve(size_t limit_bytes, Time now) {
         used_bytes() <= full_bytes(limit_bytes) && used_bytes() + limit_bytes / 8 <= *before_bytes;
   const size_t retry_bytes = std::min(stuck_at_bytes_ + limit_bytes / kRetryParts, limit_bytes);
   const bool is_due =
-      is_overfull(limit_bytes) && used_bytes() > (puts_off_spilling_ ? limit_bytes : retry_bytes);
+      (is_cramped && needs_copies() && used_bytes() > retry_bytes) ||
+      (is_overfull(limit_bytes) && used_bytes() > (puts_off_spilling_ ? limit_bytes : retry_bytes));
   const bool is_unfinished = before_bytes && spiller_.can_go_on() && used_bytes() > limit_bytes / 8 * 5;
   if (!is_stuck && spiller_.has_outlet() && (is_due || is_unfinished)) spill(0, limit_bytes, now);
   if (!is_waiting() && used_bytes() > limit_bytes && spiller_.insist(now)) spilled_from_bytes_ = used_bytes();
@@ -235,7 +264,7 @@ void MemoryGuard::spill(size_t least_bytes, size_t limit_bytes, Time now) {
   if (awaits_census_) return;
   const size_t taken_bytes = std::min(machine_.heap().old_bytes() + held_bytes(), limit_bytes);
   spiller_.spill(
-      limit_bytes + limit_bytes / 16 - taken_bytes,
+      limit_bytes + limit_bytes / 16 - taken_bytes, spills_copies(limit_bytes),
       [&] {
         if (used_bytes() <= least_bytes) return false;
         park_hoarders(limit_bytes);
@@ -261,6 +290,7 @@ void MemoryGuard::make_room(size_t limit_bytes, Time now) {
       fmt::format("out of memory: the job needs more than its limit of {:.0f} MiB on one node{}{}",
                   static_cast<double>(limit_bytes) / kBytesPerMiB, machine::summarise_heap(machine_, running),
                   spiller_.explain());
+  spdlog::debug("a node with {} tasks is out of memory, and {} bytes stay", tasks.size(), used_bytes());
   scheduler_.settle(now);  // The summary has collected.
   const uint64_t evictions_before = evictions_;
   for (int turn = 0; turn <= machine::kLoneVictims && used_bytes() > limit_bytes; ++turn) {

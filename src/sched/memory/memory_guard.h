@@ -20,6 +20,11 @@
 // work needs. Often the tables of a spread run are what fills it. So such a run is given up, for the one
 // without sparks. That shows no want of memory: if the leaner run does not fit, the job starts once more, and
 // is then left to crawl.
+//
+// Note [Copies in use]
+// Copies that a task is using come straight back once they are shed, and bring on the next check. So after
+// two sheddings in a row that freed little, or followed almost no work, copies stay until the node is at its
+// limit. They are then spilled like its own data, if the disk has room.
 #pragma once
 
 #include <cstddef>
@@ -84,6 +89,10 @@ class MemoryGuard {
   [[nodiscard]] bool may_hold_waste(Time now) const;
   void park_hoarders(size_t limit_bytes);
   void park_all();
+  // These three are for Note [Copies in use].
+  [[nodiscard]] bool needs_copies() const { return vain_sheddings_ >= 2; }
+  [[nodiscard]] bool spills_copies(size_t limit_bytes) const;
+  void shed(size_t limit_bytes);
   void relieve(size_t limit_bytes, Time now);
   void note_overflow();
   void spill(size_t least_bytes, size_t limit_bytes, Time now);
@@ -107,6 +116,8 @@ class MemoryGuard {
   bool may_crawl_ = false;
   int vain_reliefs_ = 0;
   Duration worked_at_overflow_{};
+  int vain_sheddings_ = 0;
+  Duration worked_at_shedding_{};
   bool awaits_census_ = false;
   size_t stuck_at_bytes_ = 0;  // What was used after the last one, if it did not help.
   uint64_t collections_ = 0;

@@ -62,7 +62,7 @@ machine::BalingPlan Spiller::plan(size_t spare_bytes) {
   return {bale_bytes_, may_recruit_ || !candidates_.empty() ? spare_bytes : 0, takes_thunks_};
 }
 
-void Spiller::spill(size_t spare_bytes, absl::FunctionRef<bool()> is_needed, Time now) {
+void Spiller::spill(size_t spare_bytes, bool keeps_copies, absl::FunctionRef<bool()> is_needed, Time now) {
   constexpr size_t kLimitPerReopened = 32;
   machine::Bales& bales = machine_.bales();
   const heap::Heap& heap = machine_.heap();
@@ -76,6 +76,7 @@ void Spiller::spill(size_t spare_bytes, absl::FunctionRef<bool()> is_needed, Tim
     return plan(spare_bytes);
   });
   if (before_bytes == 0) return;
+  if (bales.cellar().leftover_bytes() > heap.limit_bytes()) bales.cellar().drop_leftovers();
   was_cut_short_ = bales.cellar().resident_bytes() > spare_bytes;
   spdlog::debug("bales of {} bytes took a heap from {} to {}, and leave {} loose", bale_bytes_, before_bytes,
                 heap.statistics().live_bytes, bales.cellar().loose_bytes());
@@ -83,7 +84,7 @@ void Spiller::spill(size_t spare_bytes, absl::FunctionRef<bool()> is_needed, Tim
   const uint64_t collections = heap.statistics().major_collections;
   const auto all_bytes = [&] { return bales.cellar().bytes() + heap.statistics().live_bytes; };
   const size_t kept_bytes = all_bytes();
-  global_heap_.shed();
+  if (!keeps_copies) global_heap_.shed();
   if (heap.statistics().major_collections == collections && heap.statistics().live_bytes < before_bytes / 2)
     machine_.heap().collect(true);
   was_mostly_copies_ = kept_bytes > all_bytes() + before_bytes / 4;

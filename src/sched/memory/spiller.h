@@ -33,7 +33,7 @@ class Spiller {
   [[nodiscard]] bool has_disk_for(size_t bytes) const;
   // Makes a major collection, and then bales, if that `is_needed`. That may not change the heap. What the
   // disk cannot take stays in memory, up to `spare_bytes`, and is then deposited.
-  void spill(size_t spare_bytes, absl::FunctionRef<bool()> is_needed, Time now);
+  void spill(size_t spare_bytes, bool keeps_copies, absl::FunctionRef<bool()> is_needed, Time now);
   // Whether much has come back since the last round.
   [[nodiscard]] bool is_reading() const;
   // Whether the last round stopped for want of spare memory, and all that it made has since gone.

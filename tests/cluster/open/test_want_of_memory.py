@@ -11,6 +11,8 @@ from stage import (HOLD, PROGRAMS, add_nodes, assert_as_under_eval, comes_true, 
 CROWDED = PROGRAMS / "Crowded.hs"
 # `main` walks the first for some seconds, while a spark walks the second.
 TABLES = [PROGRAMS / "TwoTables.hs", "--", "(70,100)", "(64,100)"]
+NO_DISK = ["--node-disk=0"]
+WITH_A_DISK_OR_NONE = pytest.mark.parametrize("disk", [[], NO_DISK], ids=["disk", "peer"])
 
 
 def case(nodes, threads, memory, program, *arguments):
@@ -34,6 +36,12 @@ def test_work_that_is_not_needed_fails_no_run(make_cluster, layout, name, argume
 def test_a_job_whose_sparks_results_do_not_fit_is_run_without_them(make_cluster):
     cluster = make_cluster(1, "--threads=2", "--node-memory=64M")
     run_as_under_eval(cluster, "WideResults", 40, 125_000, 300_000_000, 5_000_000, seconds=140)
+
+
+@known_bug("the small elements of a long boxed array are not spilled")
+def test_long_arrays_that_each_fit_are_spilled(make_cluster):
+    cluster = make_cluster(1, "--threads=2", "--node-memory=128M", "--node-disk=1G")
+    run_as_under_eval(cluster, "LongArrays", 1_000_000, 10, seconds=140)
 
 
 def assert_outlives_the_crowd(cluster, job):
@@ -100,8 +108,9 @@ def assert_waits_for_a_node(cluster, bring_back, *command):
     assert_as_under_eval(cluster, job, command)
 
 
-def test_a_job_that_needs_two_nodes_waits_for_one_that_is_paused(make_cluster):
-    cluster = make_cluster(2, "--threads=1", "--node-memory=32M", "--node-disk=0")
+@WITH_A_DISK_OR_NONE
+def test_a_job_that_needs_two_nodes_waits_for_one_that_is_paused(make_cluster, disk):
+    cluster = make_cluster(2, "--threads=1", "--node-memory=32M", *disk)
     cluster.pause("node1")
     assert_waits_for_a_node(cluster, lambda: cluster.resume("node1"),
                             REPOSITORY / "tests/simulation/Late.hs", "--", 20_000_000, 1_850_000)
@@ -145,11 +154,16 @@ def test_a_map_that_fits_is_not_fetched_again_and_again(make_cluster):
     assert status["stats"]["graph_bytes_sent"] < 100e6  # The map takes 6 MB to send.
 
 
-def test_a_deposit_frees_what_it_moves_though_packets_are_small(make_cluster):
-    cluster = make_cluster(3, "--threads=1", "--node-memory=32M", "--node-disk=0", LAZULI_PACKET_BYTES=2000)
+def bytes_moved_out(status):
+    return status["stats"]["deposited_bytes"] + status["stats"]["disk_bytes_written"]
+
+
+@WITH_A_DISK_OR_NONE
+def test_a_deposit_frees_what_it_moves_though_packets_are_small(make_cluster, disk):
+    cluster = make_cluster(3, "--threads=1", "--node-memory=32M", *disk, LAZULI_PACKET_BYTES=2000)
     command = [REPOSITORY / "tests/simulation/Late.hs", "--", 20_000_000, 1_850_000]
     status = assert_as_under_eval(cluster, cluster.submit("--time-limit=140", *command), command)
-    assert 0 < status["stats"]["deposited_bytes"] < 100e6  # The list takes 44 MB.
+    assert 0 < bytes_moved_out(status) < 100e6  # The list takes 44 MB.
 
 
 def test_waiting_sparks_keep_only_the_stack_that_they_use(make_cluster):
@@ -165,33 +179,43 @@ def test_a_node_stays_within_its_limit(make_cluster):
     assert cluster.peak_bytes("node0") <= 64 << 20
 
 
-@pytest.mark.parametrize("disk", [[], ["--node-disk=0"]], ids=["disk", "peer"])
+@WITH_A_DISK_OR_NONE
 def test_a_node_that_deposits_stays_near_its_limit(make_cluster, disk):
     cluster = make_cluster(2, "--threads=1", "--node-memory=128M", *disk, "--log-level=debug")
     cluster.ok("run", "--time-limit=140", REPOSITORY / "tests/simulation/Late.hs", "--", 20_000_000, 7_000_000)
-    assert max(cluster.peak_bytes("node0"), cluster.peak_bytes("node1")) <= (128 + 64) << 20
+    assert max(map(cluster.worker_peak_bytes, ["node0", "node1"])) <= (128 + 64) << 20
 
 
-@pytest.mark.parametrize("disk", [[], ["--node-disk=0"]], ids=["disk", "peer"])
+@WITH_A_DISK_OR_NONE
 def test_a_deposit_makes_no_second_copy_of_the_heap(make_cluster, disk):
     cluster = make_cluster(2, "--threads=1", "--node-memory=256M", *disk, "--log-level=debug")
     cluster.ok("run", "--time-limit=140", REPOSITORY / "tests/simulation/Late.hs", "--", 20_000_000, 14_000_000)
     assert max(cluster.peak_bytes("node0"), cluster.peak_bytes("node1")) <= (256 + 128) << 20
 
 
-@pytest.mark.parametrize("passes", [1, 20])
-def test_what_a_stack_points_to_is_not_deposited_in_vain(make_cluster, passes):
-    cluster = make_cluster(3, "--threads=1", "--node-memory=48M", "--node-disk=0")
+def bytes_moved_to_scan_75_mib(make_cluster, passes, disk):
+    cluster = make_cluster(3, "--threads=1", "--node-memory=48M", *disk)
     words = [PROGRAMS / "TwoShelves.hs", "--", 25, 50, passes]
     job = cluster.submit("--time-limit=140", *words)
     assert cluster.ok("result", "--wait", job) == cluster.ok("eval", "--memory=256M", *words)
-    assert 0 < cluster.status(job)["stats"]["deposited_bytes"] < 75 << 20
+    return bytes_moved_out(cluster.status(job))
+
+
+@pytest.mark.parametrize("passes, disk", [
+    (1, NO_DISK), (20, NO_DISK), (1, []),
+    pytest.param(20, [], marks=known_bug("a round spills even what would fit", sometimes=True))], ids=str)
+def test_what_a_stack_points_to_is_not_deposited_in_vain(make_cluster, passes, disk):
+    assert 0 < bytes_moved_to_scan_75_mib(make_cluster, passes, disk) < 75 << 20
+
+
+def test_data_that_is_only_read_goes_to_the_disk_once(make_cluster):
+    assert bytes_moved_to_scan_75_mib(make_cluster, 20, []) < 100 << 20
 
 
 def test_an_array_of_long_rows_outgrows_its_node_and_is_read_again(make_cluster):
     run_as_under_eval(make_cluster(8, "--threads=1", "--node-memory=48M"), "LongRows", 1, 320, 256, 10)
 
 
-@pytest.mark.parametrize("loop", ["forM", "foldM"])
+@pytest.mark.parametrize("loop", ["forM", "foldM", "traverse", "replicateM"])
 def test_arrays_below_idle_thunks_leave_a_full_node(make_cluster, loop):
     run_as_under_eval(make_cluster(4, "--threads=1", "--node-memory=48M"), "Summaries", loop, 60, 10000, seconds=140)

@@ -1,5 +1,5 @@
 {-# LANGUAGE BangPatterns #-}
--- Large values without thunks, and each thing that their regions can meet.
+-- Large values, and each thing that their regions can meet.
 import Control.DeepSeq
 import Control.Monad.ST
 import Control.Parallel (pseq)
@@ -8,6 +8,7 @@ import Control.Parallel.Strategies
 import Data.Array
 import qualified Data.Array.Unboxed as U
 import Data.List (foldl')
+import qualified Data.Map.Lazy as L
 import qualified Data.Map.Strict as M
 import Data.STRef
 import System.Environment (getArgs)
@@ -53,6 +54,10 @@ data Knot = Knot !Int Knot Knot
 ending :: Int -> Int -> Int -> [Int]
 ending n seed final = let xs = row n seed; ys = foldl' (flip (:)) [final] xs in length ys `pseq` ys
 
+-- Every value is a chain of appends, and every element has a field that nothing has needed yet.
+grouped :: Int -> (Int -> [Int]) -> Int -> M.Map Int [(Int, [Int])]
+grouped n field seed = L.fromListWith (++) [(x `mod` 60, [(x, field x)]) | x <- row n seed]
+
 main :: IO ()
 main = do
   [shape, argument] <- getArgs
@@ -60,6 +65,8 @@ main = do
       shards = parMap rseq (row n) [1 .. 9]
       rounds step = print (map (digest . concat) (take 3 (iterate step shards)))
       maps = waitFor (parMap rseq (table n) [1 .. 6])
+      boxes field = waitFor (parMap rseq (grouped n field) [1 .. 6])
+      regroup use bs = parMap rseq (\k -> digest [use e | b <- bs, j <- [k, k + 6 .. 59], e <- M.findWithDefault [] j b]) [0 .. 5]
   case shape of
     "arrays" -> rounds (exchange (listArray (0, 8 :: Int)) (!))
     "lists" -> rounds (exchange id (!!))
@@ -100,4 +107,15 @@ main = do
     "error" -> print (parMap rseq digest (waitFor (parMap rseq (\k -> ending n k (if k == 3 then error "at the end" else k)) [1 .. 5])))
     "unneeded" -> print (parMap rseq (digest . init) (waitFor (parMap rseq (\k -> ending n k (error "unread")) [1 .. 5])))
     "loop" -> let ends = parMap rseq (\k -> ending n k (digest (concat ends))) [1 .. 4] in print (digest (concat (waitFor ends)))
+    "appends" -> print (regroup (digest . snd) (boxes (\x -> [x .. x + 2])))
+    "appends-index" -> let index = grouped (4 * n) (replicate 2) 1 in print (index `pseq` regroup (digest . snd) [index])
+    "appends-endless" -> print (regroup (digest . take 2 . snd) (boxes (\x -> if x `mod` 89 == 0 then [x ..] else cycle [x])))
+    "appends-unneeded" -> print (regroup fst (boxes (\x -> if x `mod` 211 == 0 then error "unread" else [x])))
+    "appends-error" -> print (regroup (digest . snd) (boxes (\x -> if x `mod` 211 == 0 then error "read" else [x])))
+    "appends-state" -> print (regroup (digest . snd) (boxes (\x -> runST (newSTRef [x] >>= \r -> modifySTRef r (1 :) >> readSTRef r))))
+    -- Some fields need what their own readers find.
+    "appends-knot" -> do
+      let bs = boxes (\x -> if x `mod` 50 == 0 then [x + sum sums] else [x])
+          sums = regroup fst bs
+      print (waitFor sums `pseq` regroup (digest . snd) bs)
     _ -> error "no such shape"

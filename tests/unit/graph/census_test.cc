@@ -199,7 +199,8 @@ TEST_F(Revival, ADepositDoesNotKeepACopyThatLosesItsHolds) {
   heaps_[0].graph.accept_deposits(size_t{1} << 29);
   for (int hops = hops_of_census(); hops >= 0; --hops) {
     begin_census(hops);
-    heaps_[1].graph.bale([] { return machine::BalingPlan{4096, kListBytes / 2}; });
+    const bool must_wait = heaps_[1].graph.is_in_census();
+    EXPECT_NE(heaps_[1].graph.bale([] { return machine::BalingPlan{4096, kListBytes / 2}; }), must_wait);
     heaps_[1].graph.deposit({&keeper, 1});
     end_census();
     EXPECT_TRUE(is_cell_whole()) << hops;

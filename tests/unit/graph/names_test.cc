@@ -153,8 +153,8 @@ TEST(Addresses, NorAfterTheSelectorsLoanIsRepaired) {
 }
 
 // The value may lie where the thunk reads it, so a reader's copy of the thunk would come to need itself.
-TEST(Addresses, AnEvictedValueDoesNotGoByThatOfItsThunk) {
-  Heaps heaps(3, 0, code());
+void expect_own_address_after_eviction(bool has_regions) {
+  Heaps heaps(3, 0, code(), has_regions);
   const Heaps::Shared list = heaps.share(2, 1, heaps[2].list(kLong));
   Value cell = list.value.get();
   while (cell.is_evaluated()) cell = follow(cell.pointer(1));
@@ -169,6 +169,10 @@ TEST(Addresses, AnEvictedValueDoesNotGoByThatOfItsThunk) {
   ASSERT_FALSE(follow(holder.get().pointer(0)).is_evaluated());
 
   EXPECT_NE(heaps.share(1, 0, holder.get().pointer(0)).value.get(), there_thunk.value.get());
+}
+
+TEST(Addresses, AnEvictedValueDoesNotGoByThatOfItsThunk) {
+  for (const bool has_regions : {false, true}) expect_own_address_after_eviction(has_regions);
 }
 
 // A packet has named a value by one of its two addresses, so the other leads to

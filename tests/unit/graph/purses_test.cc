@@ -2,6 +2,7 @@
 #include "graph/fetching/fetcher.h"
 #include "graph/regions/exchange.h"
 #include "machine/failure.h"
+#include "simulation/known_bug.h"
 #include "unit/graph/trees.h"
 
 namespace lazuli::graph {
@@ -74,7 +75,10 @@ TEST(Purses, ANewVersionCostsItsChangesAlsoAfterCollections) {
   const uint64_t before = counters(heaps[0]).bytes_sent;
   const auto changed = heaps.share(0, 1, version);
   EXPECT_EQ(sum(heaps[1], changed.value.get()), kLeaves + kChanges);
-  EXPECT_LT(counters(heaps[0]).bytes_sent - before, kChanges * 400);
+  const uint64_t bytes = counters(heaps[0]).bytes_sent - before;
+  EXPECT_LT(bytes, kChanges * 400);
+  // Old objects between a change and the next landmark come again.
+  KNOWN_BUG(EXPECT_LT(bytes, kChanges * kDepth * 8), "kDepth");
 }
 
 TEST(Purses, APacketMayMentionABoughtObjectTwice) {

@@ -113,6 +113,7 @@ TEST_F(Baling, AnIntegerKeepsItsDigitsAndACellItsContents) {
       heap_, make(Kind::Constructor, 0, bytes, list(3, make(Kind::Constructor, 1, make_big(), cell))));
   const heap::Handle held(heap_, make_big());
   bale();
+  ASSERT_TRUE(held.get().pointer(0).is_evaluated());
   EXPECT_EQ(held.get().pointer(0).bytes(), digits);
   EXPECT_EQ(open(root.get().pointer(0)).bytes(), digits);
   ASSERT_TRUE(is_spilled(root.get().pointer(1)));

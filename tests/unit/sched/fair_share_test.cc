@@ -69,6 +69,21 @@ TEST(FairShare, AStreamOfNewJobsEarnsCreditOnlyOnce) {
   EXPECT_NEAR(long_job_ms, 3000, 100);
 }
 
+TEST(FairShare, AUsersShortJobsDoNotStarveTheirLongOne) {
+  FairShare shares;
+  shares.add(0, "owner");
+  int long_job_ms = 0;
+  for (uint64_t job = 1; job <= 500; ++job) {
+    shares.add(job, "owner");
+    long_job_ms += run(shares, {0, job}, 60)[0];
+    shares.remove(job);
+  }
+  EXPECT_GT(long_job_ms, 500 * 60 / 6);
+  run(shares, {0}, 1000);
+  shares.add(501, "owner");
+  EXPECT_GE(run(shares, {0, 501}, 100)[501], 97);
+}
+
 TEST(FairShare, AUserOnFewNodesGetsMoreOfThisOneButAtMostHalf) {
   for (const auto& [breadth, expected_ms] : {std::pair{1.0, 2000}, {0.5, 3636}, {0.001, 10'000}}) {
     FairShare shares;

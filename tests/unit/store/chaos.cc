@@ -1,5 +1,6 @@
 #include "unit/store/chaos.h"
 
+#include <cstdlib>
 #include <list>
 
 #include "unit/store/nemesis.h"
@@ -11,6 +12,11 @@ constexpr Duration kFaultsFor = 10s;
 constexpr size_t kUsers = 4;
 // One is revoked after another while the faults last.
 constexpr size_t kGuests = 32;
+
+uint64_t setting(const char* name, uint64_t otherwise) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? otherwise : std::stoull(value);
+}
 
 net::SimOptions network_for(uint64_t seed) {
   return {.stall_probability = seed % 2 == 0 ? 0.02 : 0, .stall = 100ms};
@@ -311,6 +317,11 @@ class Chaos {
 };
 
 }  // namespace
+
+std::ranges::iota_view<uint64_t, uint64_t> chaos_seeds(uint64_t usual_count) {
+  const uint64_t first = setting("LAZULI_STORE_FIRST_SEED", 1);
+  return std::views::iota(first, first + setting("LAZULI_STORE_SEEDS", usual_count));
+}
 
 ChaosReport run_chaos(uint64_t seed, Rule broken, Faults faults) { return Chaos(seed, broken, faults).run(); }
 

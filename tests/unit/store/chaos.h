@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <ranges>
 #include <string>
 
 #include "store/records/rule.h"
@@ -20,6 +21,9 @@ struct ChaosReport {
 
 // With the second, one replica after another misses writes, and is left with one that has lost them.
 enum class Faults : uint8_t { kOfAllKinds, kOfMemory };
+
+// From 1 on, unless LAZULI_STORE_SEEDS and LAZULI_STORE_FIRST_SEED choose others.
+std::ranges::iota_view<uint64_t, uint64_t> chaos_seeds(uint64_t usual_count);
 
 ChaosReport run_chaos(uint64_t seed, Rule broken = Rule::kNone, Faults faults = Faults::kOfAllKinds);
 

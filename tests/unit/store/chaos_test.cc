@@ -1,24 +1,15 @@
-// LAZULI_STORE_SEEDS and LAZULI_STORE_FIRST_SEED choose a longer run.
 #include "unit/store/chaos.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include <cstdlib>
-
 namespace lazuli::store {
 namespace {
 
-uint64_t setting(const char* name, uint64_t otherwise) {
-  const char* value = std::getenv(name);
-  return value == nullptr ? otherwise : std::stoull(value);
-}
-
 TEST(Chaos, ThePromisesHold) {
-  const uint64_t first = setting("LAZULI_STORE_FIRST_SEED", 1);
-  const uint64_t seeds = setting("LAZULI_STORE_SEEDS", 100);
+  const auto seeds = chaos_seeds(100);
   ChaosReport total;
-  for (uint64_t seed = first; seed < first + seeds; ++seed) {
+  for (const uint64_t seed : seeds) {
     const ChaosReport report = run_chaos(seed);
     EXPECT_EQ(report.violation, "") << "seed " << seed;
     total.acknowledged += report.acknowledged;
@@ -28,14 +19,13 @@ TEST(Chaos, ThePromisesHold) {
     total.disks_lost += report.disks_lost;
   }
   fmt::print("{} seeds: {} acknowledged, {} refused, {} unknown; {} faults and repairs, {} disks lost\n",
-             seeds, total.acknowledged, total.refused, total.unknown, total.faults, total.disks_lost);
-  EXPECT_GT(total.acknowledged, seeds);
+             seeds.size(), total.acknowledged, total.refused, total.unknown, total.faults, total.disks_lost);
+  EXPECT_GT(total.acknowledged, seeds.size());
 }
 
 // A broken rule that only these faults show is guarded only if they also run with no rule broken.
 TEST(Chaos, ThePromisesHoldWhileReplicasForget) {
-  const uint64_t first = setting("LAZULI_STORE_FIRST_SEED", 1);
-  for (uint64_t seed = first; seed < first + setting("LAZULI_STORE_SEEDS", 12); ++seed)
+  for (const uint64_t seed : chaos_seeds(12))
     EXPECT_EQ(run_chaos(seed, Rule::kNone, Faults::kOfMemory).violation, "") << "seed " << seed;
 }
 

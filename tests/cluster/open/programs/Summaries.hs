@@ -1,9 +1,11 @@
 import Control.Monad
+import Control.Monad.ST
 import Control.Parallel
 import Control.Parallel.Strategies
 import Data.Array
 import Data.Bits
 import Data.List
+import Data.STRef
 import System.Environment
 mix :: Int -> Int -> Int
 mix a b = let c = (a + b) * 6364136223846793005 + 1 in c `xor` (c `shiftR` 31)
@@ -18,6 +20,9 @@ main = do
   let z = sum (parMap rseq (\i -> foldl' mix i [1 .. 1000000]) [1 .. 8])
       n = read mb * 1048576 `div` (read m * 24)
       step i = case summary (read m) (z + i) of (_, s) -> return s
-  ts <- z `pseq` if how == "forM" then forM [1 .. n] step
-                 else reverse <$> foldM (\acc i -> (: acc) <$> step i) [] [1 .. n]
+  ts <- z `pseq` case how of
+    "forM" -> forM [1 .. n] step
+    "traverse" -> traverse step [1 .. n]
+    "replicateM" -> return (runST (newSTRef 0 >>= \i -> replicateM n (modifySTRef' i (+ 1) >> readSTRef i >>= step)))
+    _ -> reverse <$> foldM (\acc i -> (: acc) <$> step i) [] [1 .. n]
   print (foldl' mix 0 ts)
