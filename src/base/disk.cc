@@ -30,16 +30,11 @@ bool transfer(auto call, const Descriptor& file, auto* data, size_t bytes, size_
 
 }  // namespace
 
-Disk::Digest Disk::digest_of(std::string_view bytes) {
-  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
-  return {hash.low64, hash.high64};
-}
-
 Disk::Extent& Disk::Extent::operator=(Extent&& other) noexcept {
   std::swap(disk_, other.disk_);
   ranges_.swap(other.ranges_);
   bytes_ = other.bytes_;
-  digest_ = other.digest_;
+  checksum_ = other.checksum_;
   return *this;
 }
 
@@ -54,7 +49,7 @@ bool Disk::Extent::read(char* to) const {
     if (!transfer(pread, disk_->file_, to + done, bytes, range.offset)) break;
     done += bytes;
   }
-  if (done == bytes_ && digest_of({to, bytes_}) == digest_) return true;
+  if (done == bytes_ && XXH3_64bits(to, bytes_) == checksum_) return true;
   disk_->is_damaged_ = true;
   return false;
 }
@@ -78,13 +73,13 @@ Disk::Disk(Descriptor file) : file_(std::move(file)) {
   add_room({0, allowance_bytes_});
 }
 
-std::optional<Disk::Extent> Disk::write(std::string_view bytes, const Digest& digest) {
+std::optional<Disk::Extent> Disk::write(std::string_view bytes) {
   Extent extent;
   extent.disk_ = this;
   extent.ranges_ = take((std::max<size_t>(bytes.size(), 1) + kBlockBytes - 1) / kBlockBytes * kBlockBytes);
   if (extent.ranges_.empty()) return std::nullopt;
   extent.bytes_ = bytes.size();
-  extent.digest_ = digest;
+  extent.checksum_ = XXH3_64bits(bytes.data(), bytes.size());
   for (const Range& range : extent.ranges_) {
     const size_t count = std::min(range.bytes, bytes.size());
     if (!transfer(pwrite, file_, bytes.data(), count, range.offset)) return std::nullopt;

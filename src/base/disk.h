@@ -28,10 +28,6 @@ class Disk {
   using Ranges = absl::InlinedVector<Range, 1>;
 
  public:
-  // Different bytes never have the same, but by design.
-  using Digest = std::pair<uint64_t, uint64_t>;
-  static Digest digest_of(std::string_view bytes);
-
   // It frees its room as it ends, which must be before its Disk does.
   class Extent {
    public:
@@ -42,7 +38,6 @@ class Disk {
     [[nodiscard]] size_t bytes() const { return bytes_; }
     // Fills so many. Returns false if they are not what was written.
     [[nodiscard]] bool read(char* to) const;
-    [[nodiscard]] const Digest& digest() const { return digest_; }
 
    private:
     friend class Disk;
@@ -51,7 +46,7 @@ class Disk {
     Disk* disk_ = nullptr;
     Ranges ranges_;
     size_t bytes_ = 0;
-    Digest digest_;
+    uint64_t checksum_ = 0;
   };
 
   // For the node. Not valid if the folder cannot hold such a file, or is itself in memory.
@@ -61,8 +56,7 @@ class Disk {
   explicit Disk(Descriptor file = {});
 
   // Nothing if the allowance or the disk is full.
-  std::optional<Extent> write(std::string_view bytes) { return write(bytes, digest_of(bytes)); }
-  std::optional<Extent> write(std::string_view bytes, const Digest& digest);
+  std::optional<Extent> write(std::string_view bytes);
   // While the result lives, nothing that is there now is overwritten, so a forked child can read it.
   std::shared_ptr<void> freeze();
 

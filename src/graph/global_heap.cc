@@ -244,9 +244,9 @@ bool GlobalHeap::take_back(const net::Peer& borrower) {
 }
 
 std::optional<net::Peer> GlobalHeap::place_for(Value thunk, Value sibling, const net::Peer* sender,
-                                               size_t least_bytes, bool is_shard) {
+                                               size_t least_bytes) {
   const PeerId from = sender == nullptr ? kNoPeer : parts_->tables.links.id_of(*sender);
-  const PeerId place = parts_->placement.place(thunk, sibling, from, least_bytes, is_shard);
+  const PeerId place = parts_->placement.place(thunk, sibling, from, least_bytes);
   return place == kNoPeer ? std::nullopt : std::optional(parts_->tables.links.peer(place));
 }
 

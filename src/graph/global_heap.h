@@ -47,7 +47,7 @@ class GlobalHeap {
   // has in common with `sibling`, another spark, does not count. `sender` has just sent it here for its
   // input.
   std::optional<net::Peer> place_for(Value thunk, Value sibling = {}, const net::Peer* sender = nullptr,
-                                     size_t least_bytes = 0, bool is_shard = false);
+                                     size_t least_bytes = 0);
   bool would_wait(Value thunk, Value sibling);
   Hands& hands();
 

@@ -20,7 +20,7 @@ constexpr size_t kUnstartedBytes = kMaxPacketBytes;
 
 }  // namespace
 
-PeerId Placement::place(Value spark, Value sibling, PeerId sender, size_t least_bytes, bool is_shard) {
+PeerId Placement::place(Value spark, Value sibling, PeerId sender, size_t least_bytes) {
   if (tables_.placeholders.size() == 0) return kNoPeer;
   const Entry own = tables_.directory.find(spark);
   is_borrowed_ = own != kNoEntry && tables_.directory.has(own, Flag::Shared);
@@ -42,7 +42,7 @@ PeerId Placement::place(Value spark, Value sibling, PeerId sender, size_t least_
     }
   }
   // A spark that holds its input directly may be the top of a walk, which would fetch a whole tree.
-  here_bytes += shares_.empty() || is_shard ? least_bytes : std::min(least_bytes, kUnknownBytes / 4);
+  here_bytes += shares_.empty() ? least_bytes : std::min(least_bytes, kUnknownBytes / 4);
   here_bytes += weigh(kHeadObjects);
   if (shares_.empty()) return kNoPeer;
   here_bytes += weigh(kMostObjects);

@@ -28,9 +28,8 @@ class Placement {
 
   // Gives kNoPeer if the spark may as well run here. `sibling` is another spark of its list, or an immediate.
   // `sender` has just sent the spark here for its data, or is kNoPeer.
-  // Unless `least_bytes` is 0, neither an unfinished spark nor a smaller input draws it. It `is_shard` if
-  // its list comes in rounds.
-  PeerId place(Value spark, Value sibling, PeerId sender, size_t least_bytes, bool is_shard);
+  // Unless `least_bytes` is 0, neither an unfinished spark nor a smaller input draws it.
+  PeerId place(Value spark, Value sibling, PeerId sender, size_t least_bytes);
   // Whether one of its inputs is being evaluated, here or by a borrower.
   bool would_wait(Value spark, Value sibling);
 

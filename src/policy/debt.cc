@@ -47,13 +47,10 @@ Duration Debt::surcharge() const {
   return std::max(debt_, Duration{}) / kSurchargeParts;
 }
 
-// A list's shards come home once they have cost as much as that does. A mean says little of any other spark.
-size_t Debt::least_drawing_bytes(Duration each, size_t list_length) const {
+// The shards of a list may be more than the root can hold. A mean says little of any other spark.
+size_t Debt::least_drawing_bytes(Duration each, bool is_in_list) const {
   const Duration price = surcharge();
-  if (list_length > 0) {
-    const auto turns = static_cast<int64_t>(list_length) / (2 * width_) + 1;
-    return price / turns > each ? kLeastShardBytes + price / kFetchingPerByte / list_length : 0;
-  }
+  if (is_in_list) return price > each ? kLeastShardBytes : 0;
   return price > std::min(each, kNotableDebt) ? kLeastShardBytes + price / kFetchingPerByte : 0;
 }
 

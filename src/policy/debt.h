@@ -28,8 +28,7 @@ class Debt {
   // To add to the time that a loan takes.
   [[nodiscard]] Duration surcharge() const;
   // The least input that should draw a spark, which takes `each`, to another node. 0 stands for any.
-  // The length is 0 if it is in no list.
-  [[nodiscard]] size_t least_drawing_bytes(Duration each, size_t list_length) const;
+  [[nodiscard]] size_t least_drawing_bytes(Duration each, bool is_in_list) const;
   // For how long the surcharge has been more than a few round trips.
   [[nodiscard]] Duration time_in_debt() const { return time_in_debt_; }
 

@@ -87,13 +87,12 @@ constexpr auto kWithoutEffect = std::to_array<std::string_view>({"Haskell2010",
                                                                  "DeriveFoldable",
                                                                  "DeriveTraversable",
                                                                  "DeriveGeneric",
-                                                                 "RoleAnnotations",
                                                                  "NondecreasingIndentation"});
 constexpr auto kRefusedAtUse = std::to_array<std::string_view>(
     {"TypeFamilies", "DeriveDataTypeable", "DefaultSignatures", "PartialTypeSignatures",
      "DuplicateRecordFields", "DisambiguateRecordFields", "EmptyDataDeriving", "ExplicitNamespaces",
-     "NoStarIsType", "DeriveLift", "QuantifiedConstraints", "LiberalTypeSynonyms",
-     "StandaloneKindSignatures"});
+     "NoStarIsType", "DeriveLift", "QuantifiedConstraints", "LiberalTypeSynonyms", "StandaloneKindSignatures",
+     "RoleAnnotations"});
 
 }  // namespace
 

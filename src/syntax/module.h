@@ -84,7 +84,6 @@ struct TypeDecl {
   Name name;
   std::vector<Name> parameters;
   std::vector<const TypeExpr*> written_kinds;  // Of each parameter, or null.
-  std::string least_roles;                     // Those of its RoleAnnotation, if it has one.
   std::vector<ConstructorDecl> constructors;
   std::vector<DerivedClass> derived;
   const TypeExpr* expansion = nullptr;  // Of a synonym.
@@ -127,13 +126,6 @@ struct Specialisation {
   Expr* replacement = nullptr;
 };
 
-// `type role`.
-struct RoleAnnotation {
-  Position position;
-  Name type;
-  std::string roles;  // The first letter of each. One that is left to be inferred is at least phantom.
-};
-
 struct Module {
   const SourceFile* file = nullptr;
   Extensions extensions;
@@ -142,7 +134,6 @@ struct Module {
   std::optional<std::vector<ListItem>> export_list;
   std::vector<Import> imports;
   std::vector<TypeDecl*> types;
-  std::vector<RoleAnnotation> roles;
   std::vector<InstanceDecl*> instances;
   std::vector<PatternSynonym> pattern_synonyms;
   std::vector<PrimitiveDecl> primitives;

@@ -8,21 +8,6 @@ namespace lazuli::syntax {
 
 using Kind = Token::Kind;
 
-namespace {
-
-void give_roles_to_types(Module& module) {
-  for (const RoleAnnotation& annotation : module.roles) {
-    const auto found = std::ranges::find(module.types, annotation.type, &TypeDecl::name);
-    if (found == module.types.end())
-      fail(annotation.position, "this module does not declare the type `{}`", annotation.type);
-    if ((*found)->parameters.size() != annotation.roles.size() || !(*found)->least_roles.empty())
-      fail(annotation.position, "`{}` takes one role for each parameter", annotation.type);
-    (*found)->least_roles = annotation.roles;
-  }
-}
-
-}  // namespace
-
 Module* Parser::module(Extent extent) {
   Module* module = arena_.add(Module{.file = &file_,
                                      .extensions = in_.extensions(),
@@ -49,7 +34,6 @@ Module* Parser::module(Extent extent) {
   in_.close_block();
   if (in_.peek().kind != Kind::End) refuse_leftover();
   module->type_chains = std::move(type_chains_);
-  give_roles_to_types(*module);
   return module;
 }
 
@@ -125,11 +109,7 @@ void Parser::top_declaration(Module& module) {
   } else if (in_.accept("newtype")) {
     module.types.push_back(data_declaration(Entity::Kind::Newtype));
   } else if (in_.accept("type")) {
-    if (in_.accept_word("role")) {
-      module.roles.push_back(role_annotation());
-    } else {
-      module.types.push_back(synonym_declaration());
-    }
+    module.types.push_back(synonym_declaration());
   } else if (in_.accept("class")) {
     module.types.push_back(class_declaration());
   } else if (in_.peek().is("instance")) {
@@ -313,23 +293,8 @@ void Parser::deriving_clause(std::vector<DerivedClass>& out) {
   for (size_t i = first; i < out.size(); ++i) out[i].derivation = how;
 }
 
-RoleAnnotation Parser::role_annotation() {
-  RoleAnnotation annotation{in_.position(), binder(Kind::ConId, Kind::ConSym, "a type")};
-  while (in_.peek().is("_") || in_.peek().kind == Kind::VarId) {
-    if (in_.accept("_") || in_.accept_word("phantom")) {
-      annotation.roles += 'p';
-    } else if (in_.accept_word("representational")) {
-      annotation.roles += 'r';
-    } else if (in_.accept_word("nominal")) {
-      annotation.roles += 'n';
-    } else {
-      in_.fail_expecting("a role");
-    }
-  }
-  return annotation;
-}
-
 TypeDecl* Parser::synonym_declaration() {
+  if (in_.peek().is_word("role")) unsupported(in_.position(), "role annotations");
   if (in_.peek().is("instance")) unsupported(in_.position(), "type families");
   if (in_.peek_without_layout(1).is("::"))
     unsupported(in_.position(), "standalone kind signatures; write the kind in the declaration");

@@ -60,7 +60,6 @@ class Parser {
   TypeDecl* type_head(Entity::Kind kind, const TypeExpr* head);
   TypeDecl* data_declaration(Entity::Kind kind);
   TypeDecl* synonym_declaration();
-  RoleAnnotation role_annotation();
   InstanceDecl* instance_head();
   TypeDecl* class_declaration();
   Dependency dependency(const TypeDecl& type_class);

@@ -10,7 +10,6 @@
 #include "syntax/define.h"
 #include "syntax/expand.h"
 #include "syntax/fixity.h"
-#include "syntax/unsupported.h"
 
 namespace lazuli::syntax {
 
@@ -121,12 +120,6 @@ class Resolver {
   }
 
  private:
-  // Derived instances do not define these.
-  static bool is_method_of_data(const Entity& entity) {
-    return entity.kind == Entity::Kind::Method && entity.module->file->is_library() &&
-           entity.parent->name.text() == "Data";
-  }
-
   void link(Expr& name) {
     if (name.entity != nullptr) return;
     const bool is_missing = !name.name.qualifier && scope_.find(Namespace::Value, name.name).empty();
@@ -134,7 +127,6 @@ class Resolver {
     if (name.entity != nullptr) return;
     name.entity = scope_.resolve(Namespace::Value, name.name, name.position,
                                  is_missing ? modules_.exporter_of(name.name.name) : "");
-    if (is_method_of_data(*name.entity)) refuse_if_unsupported_name(name.entity->name.text(), name.position);
     note_use(name.entity);
     if (name.entity->matcher != nullptr) note_use(name.entity->matcher);
   }

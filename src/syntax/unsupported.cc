@@ -60,8 +60,7 @@ constexpr auto kFeatures = std::to_array<Feature>({
      "promote a type such as `data Nat = Z | S Nat`"},
     {"Template Haskell", " Language.Haskell.TH ", "", "generate the source beforehand"},
     {"generic programming", " Data.Dynamic Data.Generics Type.Reflection ",
-     " Generic1 typeOf typeRep gfoldl gunfold gmapT toConstr dataTypeOf gcast1 gcast2 ",
-     "write the instances"},
+     " Generic1 typeOf typeRep gfoldl gunfold gmapT toConstr mkDataType ", "write the instances"},
 });
 
 bool lists(std::string_view list, std::string_view word) {

@@ -7,8 +7,7 @@
 
 namespace lazuli::syntax {
 
-// Each is called for something that was not found or has no code, and returns if it is not known to be left
-// out.
+// Each is called for something that was not found, and returns if it is not known to be left out.
 void refuse_if_unsupported_module(std::string_view module, Position position);
 void refuse_if_unsupported_name(std::string_view name, Position position);
 

@@ -31,8 +31,6 @@ constexpr auto kDeclared = std::to_array<Declared>({{"Map", "nr"},
                                                     {"Proxy", "p"},
                                                     {"Const", "rp"}});
 
-Role role_of(char initial) { return static_cast<Role>(std::string_view("prn").find(initial)); }
-
 }  // namespace
 
 // The least fixed point, over all the types that this one leads to.
@@ -60,11 +58,10 @@ const std::vector<Role>& Roles::so_far(const Entity& type) {
   const auto* declared = std::ranges::find(kDeclared, type.name.text(), &Declared::type);
   if (declared != kDeclared.end() && type.module->file->is_library()) {
     LAZULI_CHECK(declared->roles.size() == roles.size());
-    std::ranges::transform(declared->roles, roles.begin(), role_of);
+    for (size_t i = 0; i < roles.size(); ++i)
+      roles[i] = static_cast<Role>(std::string_view("prn").find(declared->roles[i]));
     return roles;
   }
-  const std::string& annotated = type.declaration->least_roles;
-  for (size_t i = 0; i < annotated.size(); ++i) roles[i] = std::max(roles[i], role_of(annotated[i]));
   std::vector<Type*>& parts = unsettled_.emplace_back(Unsettled{&roles}).parts;
   for (const Entity* constructor : type.members) {
     std::ranges::copy(environment_.field_types(*constructor), std::back_inserter(parts));

@@ -4,7 +4,7 @@
 // is the argument of a type variable, or it is part of a nominal argument. A few of the library's types have
 // invariants that their fields do not show, and have the roles that GHC's declare. It is phantom if no field
 // uses it, but the library's primitive types do not show what they hold, so only a declared parameter of the
-// library's is. A program's `type role` can only make a role stricter.
+// library's is.
 #pragma once
 
 #include <absl/container/node_hash_map.h>

@@ -133,9 +133,8 @@ class Evaluation : public Work,
   void on_blocked(Value remote, bool demanded, uint64_t task) override;
   void on_woken(uint64_t token) override;
   std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender) override {
-    const uint32_t code = thunk.header().low();
-    return global_heap_.place_for(thunk, sibling, sender, stealing_.least_drawing_bytes(code),
-                                  scheduler_.ballast().is_in_rounds(code));
+    return global_heap_.place_for(thunk, sibling, sender,
+                                  stealing_.least_drawing_bytes(thunk.header().low()));
   }
   bool is_input(Value remote, Header spark) override { return global_heap_.is_input(remote, spark); }
   void on_sparked(Header header) override { global_heap_.on_sparked(header); }

@@ -8,26 +8,6 @@ constexpr size_t kMentionBytes = 16;
 
 }  // namespace
 
-size_t Measure::count_plain(size_t bytes, size_t limit_bytes) {
-  constexpr size_t kStretchObjects = 256;
-  Walk::Stretch walk(walk_, kStretchObjects);
-  for (size_t objects = 0; !walk.is_over() && objects < kStretchObjects && bytes <= limit_bytes;) {
-    const Value value = follow(walk.top().slot());
-    if (value.is_immediate()) {
-      walk.advance();
-      continue;
-    }
-    const Header header = value.header();
-    if (!value.is_evaluated() || header.kind() != Kind::Constructor || is_far(header) ||
-        has_mark(header, Mark::Piece) || has_mark(header, Mark::Named) || !can_mark(value))
-      break;
-    bytes += least_bytes(value) + header.pointers();
-    ++objects;
-    walk.descend({value, 0, header.pointers()});
-  }
-  return bytes;
-}
-
 bool Measure::fits(std::span<const Value> roots, PeerId reader, Scope scope, size_t limit_bytes) {
   size_t bytes = 0;
   const auto count = [&](Value object) {
@@ -55,8 +35,6 @@ bool Measure::fits(std::span<const Value> roots, PeerId reader, Scope scope, siz
       count(value);
   }
   while (!walk_.empty() && bytes <= limit_bytes) {
-    bytes = count_plain(bytes, limit_bytes);
-    if (walk_.empty()) break;
     const Value value = follow_selectors(walk_.top().slot());
     const bool is_variable = !walk_.top().object.is_evaluated();
     walk_.advance();

@@ -21,9 +21,6 @@ class Measure {
   bool fits(std::span<const Value> roots, PeerId reader, Scope scope, size_t limit_bytes);
 
  private:
-  // The inner loop. It stops at the first object that may be left out, and returns the new total.
-  size_t count_plain(size_t bytes, size_t limit_bytes);
-
   Tables& tables_;
   const Directory& directory_ = tables_.directory;
   Walk walk_;

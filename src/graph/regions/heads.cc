@@ -19,7 +19,6 @@ constexpr size_t kFreeNamed = 4;
 constexpr size_t kStepsPerNamed = 16;
 constexpr size_t kMentionWords = 8;
 constexpr size_t kSampledElements = 64;
-constexpr size_t kMostScannedElements = 4096;
 constexpr size_t kEstimateSteps = 256;
 constexpr int kHeadDepth = 3;
 constexpr int kClosureDepth = 3;
@@ -247,10 +246,8 @@ Heads::Verdict Heads::probe(Value value, size_t least_words, bool is_familiar) {
     if (steps <= kMaxRecordFields && use_ != Use::Input && header.kind() == Kind::Array &&
         count > kSampledElements)
       least_words = std::min(least_words, kLeastOutboxWords);
-    // Most columns of an outbox may be empty.
     const size_t stride = 1 + count / kSampledElements;
     for (size_t i = count; i > 0; i -= std::min(i, stride)) {
-      while (count <= kMostScannedElements && i > 1 && object.pointer(i - 1).is_immediate()) --i;
       if (!object.pointer(i - 1).is_immediate()) pending_.push_back(object.pointer(i - 1));
     }
   }

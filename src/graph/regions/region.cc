@@ -8,11 +8,6 @@ namespace lazuli::graph {
 
 void Region::publish(Manifest manifest, std::vector<PieceBlock> blocks) {
   manifest_ = std::move(manifest);
-  // An empty column lies where the last has ended, so that they are in order.
-  for (uint32_t end = 0; PieceRange & column : manifest_.columns) {
-    if (column.size() == 0) column = {end, end};
-    end = column.end;
-  }
   slots_ = std::vector<Slot>(manifest_.pieces);
   count(slots_.size() * sizeof(Slot) + manifest_.columns.size() * sizeof(PieceRange));
   uint32_t next = 0;
@@ -32,8 +27,9 @@ PieceRange Region::below(uint32_t piece, uint32_t span, uint64_t budget_bytes, b
 uint32_t Region::column_of(uint32_t piece) const {
   if (label.column != kNoColumn || !is_known()) return label.column;
   const std::vector<PieceRange>& columns = manifest_.columns;
-  const auto found = std::ranges::upper_bound(columns, piece, {}, &PieceRange::end);
-  return found == columns.end() || piece < found->first ? kNoColumn : found - columns.begin();
+  const auto found = std::ranges::find_if(
+      columns, [&](PieceRange column) { return column.first <= piece && piece < column.end; });
+  return found == columns.end() ? kNoColumn : found - columns.begin();
 }
 
 PieceRange Region::add(uint32_t first, uint64_t total_bytes, uint64_t offset_bytes, std::string_view bytes) {

@@ -35,34 +35,12 @@ void Cellar::store(std::string_view bytes, Value receipt) {
 
 size_t Cellar::disk_room_bytes() const {
   const size_t allowance_bytes = disk_.allowance_bytes();
-  return std::min(disk_.room_bytes() + leftover_bytes_,
-                  allowance_bytes - std::min(allowance_bytes, disk_bytes()));
-}
-
-void Cellar::drop_leftovers() {
-  const std::scoped_lock lock(mutex_);
-  leftovers_.clear();
-  leftover_bytes_ = 0;
-}
-
-// A disk that has done damage has no room, and may have damaged this one.
-std::optional<Disk::Extent> Cellar::take_leftover(const Disk::Digest& digest) {
-  const std::scoped_lock lock(mutex_);
-  auto found = leftovers_.extract(digest);
-  if (found) leftover_bytes_ -= found.mapped().bytes();
-  return found && disk_.room_bytes() > 0 ? std::optional(std::move(found.mapped())) : std::nullopt;
+  return std::min(disk_.room_bytes(), allowance_bytes - std::min(allowance_bytes, disk_bytes()));
 }
 
 bool Cellar::write(Lot& lot, std::string_view bytes) {
   if (lot.weight_bytes_ > disk_room_bytes()) return false;
-  const Disk::Digest digest = Disk::digest_of(bytes);
-  lot.extent_ = take_leftover(digest);
-  if (lot.extent_) return true;
-  lot.extent_ = disk_.write(bytes, digest);
-  if (!lot.extent_ && leftover_bytes_ > 0) {
-    drop_leftovers();
-    lot.extent_ = disk_.write(bytes, digest);
-  }
+  lot.extent_ = disk_.write(bytes);
   if (lot.extent_) written_bytes_ += lot.weight_bytes_;
   return lot.extent_.has_value();
 }
@@ -93,17 +71,10 @@ std::vector<uint64_t> Cellar::tidy() {
 }
 
 void Cellar::drop(uint64_t number) {
-  // The mail of tables needs room on the same disk.
-  constexpr size_t kAllowancePerRoom = 8;
-  Lot& lot = lots_.at(number);
+  const Lot& lot = lots_.at(number);
   bytes_ -= lot.weight_bytes_;
   if (!lot.extent_) loose_bytes_ -= lot.weight_bytes_;
   resident_bytes_ -= lot.loose_.size();
-  if (lot.extent_ && disk_.room_bytes() > disk_.allowance_bytes() / kAllowancePerRoom) {
-    const Disk::Digest digest = lot.extent_->digest();
-    leftover_bytes_ += lot.extent_->bytes();
-    leftovers_.emplace(digest, std::move(*lot.extent_));
-  }
   lots_.erase(number);
 }
 

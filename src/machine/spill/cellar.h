@@ -3,9 +3,6 @@
 //
 // Limits are on live data. So a lot counts with its *weight*: what it stands for in a heap, however well it
 // is packed.
-//
-// Most of what is read back leaves again unchanged. So an extent outlives its lot, as a *leftover*, until its
-// room is needed or a round of spilling leaves many. A lot with the same bytes takes it over.
 #pragma once
 
 #include <atomic>
@@ -61,8 +58,6 @@ class Cellar {
   // Its receipt has been resolved.
   void drop(uint64_t number);
   void sweep(const heap::Collector& collector);
-  [[nodiscard]] size_t leftover_bytes() const { return leftover_bytes_; }
-  void drop_leftovers();
 
   Disk& disk() { return disk_; }
   // These four are weights.
@@ -75,7 +70,6 @@ class Cellar {
   [[nodiscard]] size_t size() const { return lots_.size(); }
 
  private:
-  std::optional<Disk::Extent> take_leftover(const Disk::Digest& digest);
   bool write(Lot& lot, std::string_view bytes);
 
   heap::Heap& heap_;
@@ -85,10 +79,8 @@ class Cellar {
   std::atomic<size_t> loose_bytes_ = 0;
   std::atomic<size_t> resident_bytes_ = 0;
   std::atomic<uint64_t> written_bytes_ = 0;
-  std::atomic<size_t> leftover_bytes_ = 0;
   std::mutex mutex_;  // For the rest.
   std::map<uint64_t, Lot> lots_;
-  std::multimap<Disk::Digest, Disk::Extent> leftovers_;
   uint64_t last_number_ = 0;
 };
 

@@ -76,7 +76,6 @@ void Spiller::spill(size_t spare_bytes, bool keeps_copies, absl::FunctionRef<boo
     return plan(spare_bytes);
   });
   if (before_bytes == 0) return;
-  if (bales.cellar().leftover_bytes() > heap.limit_bytes()) bales.cellar().drop_leftovers();
   was_cut_short_ = bales.cellar().resident_bytes() > spare_bytes;
   spdlog::debug("bales of {} bytes took a heap from {} to {}, and leave {} loose", bale_bytes_, before_bytes,
                 heap.statistics().live_bytes, bales.cellar().loose_bytes());

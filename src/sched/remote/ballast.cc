@@ -21,7 +21,6 @@ constexpr Duration kWorkPerLook = 25us;
 constexpr int64_t kSparksWatched = 256;
 constexpr size_t kSparksLearnt = 8;
 constexpr size_t kSearchedObjects = 1024;
-constexpr size_t kLeastShards = 8;
 constexpr size_t kMaxWeighings = 4096;
 
 }  // namespace
@@ -51,6 +50,7 @@ void Ballast::on_shown(uint32_t code, Duration took) {
 
 // The short lists of a tree's nodes are many, and write nothing.
 void Ballast::on_list(uint32_t code, size_t length) {
+  constexpr size_t kLeastShards = 8;
   Lists& lists = lists_[slot_of(code)];
   if (length < kLeastShards) length = 0;
   if (lists.code != code) lists.code = code;
@@ -98,7 +98,7 @@ bool Ballast::holds(const SparkQueue::Group& group, Duration each, bool is_thief
   if (holds_at_first(group.code()) && group.size() == 1 && now < group.made_at() + kLeastWait) return true;
   if (weighings_.size() >= kMaxWeighings) weighings_.clear();
   Weighing& weighing = weighings_[group.number()];
-  if (!weighing.objects || (weighing.gone != group.gone() && !weighing.speaks_for_list)) {
+  if (!weighing.objects || weighing.gone != group.gone()) {
     const size_t objects = weigh(group.thunk(), group.sibling(), kLightObjects);
     const bool is_free = objects < kLightObjects || (!follows && !has_spilled_ && !is_spread(group));
     if (follows) is_free ? ++light_[group.code()] : light_[group.code()] = 0;
@@ -113,7 +113,6 @@ bool Ballast::holds(const SparkQueue::Group& group, Duration each, bool is_thief
     if (*weighing.objects <= affordable)
       weighing.objects = weigh(group.thunk(), group.sibling(), std::min(affordable + 1, kMostSteps));
     const bool stays = *weighing.objects > affordable;
-    weighing.speaks_for_list = group.size() >= kLeastShards && 2 * *weighing.objects <= affordable;
     weighing.next = stays ? now + std::max(wait / 2, kLeastWait) : kNever;
   }
   return weighing.next != kNever;

@@ -47,7 +47,6 @@ class Ballast {
   [[nodiscard]] bool is_in_rounds(uint32_t code) const {
     return is_listed(code) && lists_[slot_of(code)].is_steady;
   }
-  [[nodiscard]] size_t list_length(uint32_t code) const { return lists_[slot_of(code)].length; }
   bool is_heavy(Value spark, Value sibling);
   void on_spark(Value thunk);
   void set_has_spilled(bool has_spilled) { has_spilled_ = has_spilled; }
@@ -69,7 +68,6 @@ class Ballast {
     size_t gone = 0;
     std::optional<size_t> objects;  // Of its input. 0 if it is free to go to any thief.
     Time next;                      // kNever once it may go.
-    bool speaks_for_list = false;   // It was so light that the others need not be weighed.
   };
 
   bool is_spread(const SparkQueue::Group& group);

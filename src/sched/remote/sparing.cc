@@ -42,9 +42,8 @@ Duration Sparing::delay() const { return round_trip_ + kHandling; }
 Duration Sparing::batch_time() const { return std::max(kLeastBatchTime, kBatchRoundTrips * round_trip_); }
 
 size_t Sparing::least_drawing_bytes(uint32_t code) const {
-  return debt_.least_drawing_bytes(
-      scheduler_.grains().mean_at_any_depth(code).value_or(Duration::max()),
-      scheduler_.has_listed(code) ? std::max<size_t>(scheduler_.ballast().list_length(code), 1) : 0);
+  return debt_.least_drawing_bytes(scheduler_.grains().mean_at_any_depth(code).value_or(Duration::max()),
+                                   scheduler_.has_listed(code));
 }
 
 Appetite Sparing::appetite(Time now) {

@@ -208,10 +208,6 @@ def test_what_a_stack_points_to_is_not_deposited_in_vain(make_cluster, passes, d
     assert 0 < bytes_moved_to_scan_75_mib(make_cluster, passes, disk) < 75 << 20
 
 
-def test_data_that_is_only_read_goes_to_the_disk_once(make_cluster):
-    assert bytes_moved_to_scan_75_mib(make_cluster, 20, []) < 100 << 20
-
-
 def test_an_array_of_long_rows_outgrows_its_node_and_is_read_again(make_cluster):
     run_as_under_eval(make_cluster(8, "--threads=1", "--node-memory=48M"), "LongRows", 1, 320, 256, 10)
 

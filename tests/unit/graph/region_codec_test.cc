@@ -187,19 +187,6 @@ TEST(RegionCodec, ADeepGraphIsSealedOnce) {
   EXPECT_LT(counters(heaps[0]).fetch_round_trips, 50);
 }
 
-TEST(RegionCodec, AnOutboxWithFewFullColumnsIsOneRegion) {
-  constexpr int64_t kCells = 8000;
-  constexpr std::array<size_t, 3> kFull{7, 8, 101};
-  RegionHeaps heaps(2);
-  const Value outbox = heaps[1].machine.heap().allocate(Header::make(Kind::Array, 251));
-  std::ranges::fill(outbox.pointers(), Value::nullary(0));
-  for (const size_t column : kFull) outbox.pointer(column) = heaps[1].list(kCells);
-  const auto shared = heaps.share(1, 0, heaps[1].pair({}, outbox));
-  const heap::Handle copy = heaps[0].keep(heaps[0].force(heaps[0].force(shared.value.get()).pointer(1)));
-  for (const size_t column : kFull) EXPECT_EQ(read_list(heaps[0], copy.get().pointer(column)), kCells);
-  EXPECT_EQ(counters(heaps[1]).regions, 1);
-}
-
 TEST(RegionCodec, BytesThatManyShareCrossTwiceAtMost) {
   constexpr uint32_t kSlices = 70'000;
   RegionHeaps heaps(2);

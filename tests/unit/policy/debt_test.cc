@@ -39,24 +39,11 @@ TEST_F(DebtTest, AWaitForALongSparkCostsLittle) {
 }
 
 TEST_F(DebtTest, ShortSparksThenFollowOnlyShardsAndLargeInputs) {
-  EXPECT_EQ(debt_.least_drawing_bytes(1ms, 0), 0);
+  EXPECT_EQ(debt_.least_drawing_bytes(1ms, false), 0);
   lend(0ms, 1s, 0ms);
-  EXPECT_EQ(debt_.least_drawing_bytes(1s, 64), 0);
-  EXPECT_EQ(debt_.least_drawing_bytes(1ms, 64), 8192 + debt_.surcharge() / 640ns);
-  EXPECT_GT(debt_.least_drawing_bytes(1ms, 0), 1'000'000);
-}
-
-TEST_F(DebtTest, AListThatCanRepayItFollowsAnyShards) {
-  lend(0ms, 1s, 0ms);
-  EXPECT_EQ(debt_.least_drawing_bytes(1ms, 4096), 0);
-}
-
-TEST_F(DebtTest, LargerShardsComeHomeAsItGrows) {
-  constexpr size_t kShardBytes = 500'000;
-  lend(0ms, 100ms, 0ms);
-  EXPECT_LT(debt_.least_drawing_bytes(100us, 256), kShardBytes);
-  lend(0ms, 1min, 0ms);
-  EXPECT_GT(debt_.least_drawing_bytes(100us, 256), kShardBytes);
+  EXPECT_EQ(debt_.least_drawing_bytes(1s, true), 0);
+  EXPECT_EQ(debt_.least_drawing_bytes(1ms, true), 8192);
+  EXPECT_GT(debt_.least_drawing_bytes(1ms, false), 1'000'000);
 }
 
 TEST_F(DebtTest, AnyDebtIsRepaidByALongListOrForgiven) {
