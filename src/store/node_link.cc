@@ -85,6 +85,7 @@ class NodeLink::Impl {
                          std::function<void(std::string)> done);
   Task<> ask_about_snapshots(Request request, Duration patience,
                              std::function<void(const Reply&, std::string)> done);
+  Task<> if_snapshots_are_unused(Hash job, std::function<void()> act);
 
   const std::string name_;
   Listener& listener_;
@@ -374,6 +375,21 @@ Task<> NodeLink::Impl::ask_about_snapshots(Request request, Duration patience,
   }
 }
 
+// A replica that is short of room leaves snapshots out, so no single one can tell.
+Task<> NodeLink::Impl::if_snapshots_are_unused(Hash job, std::function<void()> act) {
+  Request request;
+  request.mutable_snapshot()->set_job(bytes_of(job));
+  request.mutable_snapshot()->set_is_folder_unused(true);
+  size_t witnesses = 0;
+  for (const net::Address& replica : caller_.replicas()) {
+    const Reply reply = co_await rpc_.call(net::Peer::any_at(replica), request, kSnapshotPatience);
+    if (failed(reply)) continue;
+    if (!reply.is_unused()) co_return;
+    ++witnesses;
+  }
+  if (2 * witnesses > caller_.replicas().size()) act();
+}
+
 Task<> NodeLink::Impl::commit_snapshot(Hash job, RootPointer root, SnapshotSlot slot,
                                        std::function<void(std::string)> done) {
   if (running(job) != root) co_return;
@@ -502,14 +518,7 @@ void NodeLink::commit_snapshot(const Hash& job, SnapshotSlot slot, std::function
 }
 
 void NodeLink::if_snapshots_are_unused(const Hash& job, std::function<void()> act) {
-  Request request;
-  request.mutable_snapshot()->set_job(bytes_of(job));
-  request.mutable_snapshot()->set_is_folder_unused(true);
-  impl_->executor_.spawn(
-      impl_->ask_about_snapshots(std::move(request), kSnapshotPatience,
-                                 [act = std::move(act)](const Reply& reply, const std::string& /*refusal*/) {
-                                   if (reply.is_unused()) act();
-                                 }));
+  impl_->executor_.spawn(impl_->if_snapshots_are_unused(job, std::move(act)));
 }
 
 bool NodeLink::saving() const { return impl_->deliveries_ > 0; }

@@ -285,6 +285,7 @@ Lease Dispatcher::next_lease(const Job& job) const {
         !old.report.progress().is_root_slow())
       lease.clear_failed_on();
     lease.set_hindered_seconds(hindered_seconds);
+    if (old.report.progress().has_lessons()) *lease.mutable_lessons() = old.report.progress().lessons();
   }
   lease.mutable_crashes()->Assign(job.crashes.begin(), job.crashes.end());
   *lease.mutable_usual() = usual_capacity();
@@ -313,6 +314,7 @@ RootOrder Dispatcher::order_for(const Job& job, const Lease& lease, const Bundle
   order.set_rollbacks(lease.rollbacks());
   order.set_resumes(!job.record.resumes().empty());
   order.set_hindered_seconds(lease.hindered_seconds());
+  if (lease.has_lessons()) *order.mutable_lessons() = lease.lessons();
   if (order.resumes() || order.earlier_starts() > 0)
     list_odd_nodes(roster_.nodes(), net::Peer::from_bytes(lease.node()), order);
   order.set_is_in_order(lease.is_in_order());

@@ -74,8 +74,9 @@ Task<> SnapshotService::commit(Hash job, SnapshotSlot slot) {
   if (lease && lease->attempt() > slot.rank() >> kEpochBits) reject("the job has another root");
   Record record = record_of(job, slot);
   const uint64_t free_bytes = ledger_.free_bytes();
+  // The root then asks another.
   if (free_bytes < kLeastFreeBytes || stored_bytes_ + record.value().size() > free_bytes / kFreeParts)
-    reject("the replicas have no room for snapshots");
+    unavailable("the replicas have no room for snapshots");
   co_await quorum_.write(std::move(record));
 }
 
@@ -135,13 +136,18 @@ Task<> SnapshotService::copy_output(Manifest& output, Hash heir) {
 
 // Only on evidence, since this replica may lack records.
 bool SnapshotService::is_folder_unused(const Hash& job) {
-  if (!merger_.merged() || (!ledger_.has(Kind::kOutcome, job) && !ledger_.has(Kind::kTombstone, job)))
-    return false;
-  return std::ranges::none_of(ledger_.scan(prefix_of(Kind::kSnapshot)), [&](const Record& summary) {
+  const auto names_it = [&](const Record& summary) {
     if (!is_snapshot(summary)) return false;
     if (summary.rank() >> kEpochBits != 0) return folder_of(summary.key()) == job;
     return ledger_.get_as<Snapshot>(summary.key()).value_or(Snapshot()).folder() == job.view();
-  });
+  };
+  // Mostly the job is running, which its own records show.
+  if (std::ranges::any_of(ledger_.scan(key_of(Kind::kSnapshot, job)), names_it) ||
+      std::ranges::any_of(ledger_.scan(prefix_of(Kind::kSnapshot)), names_it))
+    return false;
+  if (!merger_.merged() || (!ledger_.has(Kind::kOutcome, job) && !ledger_.has(Kind::kTombstone, job)))
+    unavailable("this replica cannot tell whether the job has ended");
+  return true;
 }
 
 void SnapshotService::on_stored(const Record& record) {
