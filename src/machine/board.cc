@@ -147,26 +147,36 @@ std::optional<Board::Outlook> Board::outlook() {
   return outlook;
 }
 
-std::string Board::take_news() {
+std::string Board::take_news(size_t most_bytes) {
   const std::scoped_lock guard(lock_);
-  has_news_ = false;
   std::vector<uint64_t> ids;
-  for (auto& [id, search] : searches_) {
-    if (std::exchange(search.is_news, false)) ids.push_back(id);
+  for (const auto& [id, search] : searches_) {
+    if (search.is_news) ids.push_back(id);
   }
-  return encode(std::move(ids), /*with_bounds=*/false);
+  std::ranges::sort(ids, std::greater{}, [&](uint64_t id) { return searches_[id].last_use; });
+  size_t count = 0;
+  for (size_t bytes = 0; count < ids.size(); ++count) {
+    Search& search = searches_[ids[count]];
+    bytes += search.bytes() <= most_bytes ? search.bytes() : kFixedNewsBytes;
+    if (bytes > most_bytes) break;
+    search.is_news = false;
+  }
+  has_news_ = count < ids.size();
+  ids.resize(count);
+  return encode(std::move(ids), /*with_bounds=*/false, most_bytes);
 }
 
 // In a fixed order, so that simulations repeat.
-std::string Board::encode(std::vector<uint64_t> ids, bool with_bounds) {
+std::string Board::encode(std::vector<uint64_t> ids, bool with_bounds, size_t most_bytes) {
   std::ranges::sort(ids);
   ByteWriter out;
   for (const uint64_t id : ids) {
     out.varint(id);
     const Search& search = searches_[id];
     out.varint(search.turn);
-    out.sized(search.best);
-    out.sized(search.shown);
+    const bool fits = search.bytes() <= most_bytes;
+    out.sized(fits ? search.best : std::string_view());
+    out.sized(fits ? search.shown : std::string_view());
     const std::optional<int64_t> lowest = with_bounds ? search.lowest : std::nullopt;
     out.varint(lowest ? 1 : 0);
     if (lowest) out.varint(static_cast<uint64_t>(*lowest));

@@ -55,13 +55,16 @@ class Board {
 
   // What has changed in the searches that have reached other nodes.
   [[nodiscard]] bool has_news() const { return has_news_; }
-  std::string take_news();
+  // It leaves the rest for later calls. A solution that is longer by itself is not told.
+  std::string take_news(size_t most_bytes = SIZE_MAX);
   // All that it knows, as news.
   std::string save();
   // Throws Error on malformed bytes.
   void hear(std::string_view news);
 
  private:
+  static constexpr size_t kFixedNewsBytes = 64;
+
   struct Search {
     std::string best;
     std::string shown;
@@ -72,12 +75,15 @@ class Board {
     uint64_t last_use = 0;
     bool is_shared = true;
     bool is_news = false;
+
+    // At most, as news.
+    [[nodiscard]] size_t bytes() const { return kFixedNewsBytes + best.size() + shown.size(); }
   };
 
   Search& find(uint64_t id);
   static bool improve(std::string& best, std::string_view key);
   void announce(Search& search);
-  std::string encode(std::vector<uint64_t> ids, bool with_bounds);
+  std::string encode(std::vector<uint64_t> ids, bool with_bounds, size_t most_bytes = SIZE_MAX);
 
   const Options options_;
   std::atomic<bool> has_news_ = false;

@@ -219,9 +219,9 @@ Time Worker::tell_board_news(Time now) {
   if (now < next_board_news_) return next_board_news_;
   next_board_news_ = now + kBoardNewsInterval;
   wire::Notice notice;
-  notice.set_board_news(evaluation_->board().take_news());
+  notice.set_board_news(evaluation_->board().take_news(kMaxNoticeBytes / 2));
   context_.node.tell(std::move(notice));
-  return kNever;
+  return evaluation_->board().has_news() ? next_board_news_ : kNever;
 }
 
 void Worker::tell_count(bool wants_timelines, bool is_last) {
