@@ -91,6 +91,7 @@ struct MemberOptions {
   ClusterOption cluster;
   ServerOptions server;
   std::string data_dir;
+  std::string machine_dir;
   std::string listen;
   std::string advertise;
   std::string name = host_name();
@@ -201,6 +202,7 @@ void serve_as_node(const MemberOptions& options, const net::ClusterConfig& confi
   node::NodeOptions node{.config = config,
                          .name = options.name,
                          .data_dir = folder,
+                         .machine_dir = options.machine_dir.empty() ? options.data_dir : options.machine_dir,
                          .snapshots_dir = options.server.snapshots_folder,
                          .is_preemptible = options.is_preemptible,
                          .listen = address,
@@ -251,6 +253,7 @@ std::vector<Supervised> plan_nodes(const MemberOptions& options, net::Address ad
     std::ranges::move(arguments_of(plans[index]), std::back_inserter(arguments));
     if (!options.metrics.empty())
       arguments.push_back("--metrics-file=" + metrics_file(options, name).string());
+    arguments.push_back("--machine-data=" + options.data_dir);
     if (options.is_preemptible) arguments.emplace_back("--preemptible");
     if (outside) arguments.push_back("--advertise=" + outside->str());
     nodes[index] = {name, std::move(arguments)};
@@ -313,6 +316,7 @@ void add_server_commands(CLI::App& app) {
       ->excludes(count)
       ->excludes("--metrics");
   node.parser.add_option("--region", node.options->region, "The NUMA region to keep to")->group("");
+  node.parser.add_option("--machine-data", node.options->machine_dir, "Its supervisor's --data")->group("");
   node.parser.add_option("--metrics-file", node.options->metrics_file, "Written once a second")->group("");
 }
 

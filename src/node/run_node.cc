@@ -74,8 +74,8 @@ SnapshotSettings snapshot_settings(const NodeOptions& options) {
   const net::Key& key = options.config.credential.key;
   SnapshotSettings settings{
       {options.snapshots_dir, Hash::of("snapshots " + std::string(key.begin(), key.end()))}};
-  if (options.snapshots_dir.empty() && options.disk_bytes != 0 && is_on_a_disk(options.data_dir)) {
-    settings.vault.folder = options.data_dir / "snapshots";
+  if (options.snapshots_dir.empty() && options.disk_bytes != 0 && is_on_a_disk(options.machine_dir)) {
+    settings.vault.folder = options.machine_dir / "snapshots";
     settings.vault.is_shared = false;
   }
   if (const size_t count = bytes_from_environment("LAZULI_SNAPSHOT_MILLISECONDS"))

@@ -24,6 +24,8 @@ struct NodeOptions {
   std::string name;
   // Holds only what can be made again: the block cache.
   std::filesystem::path data_dir;
+  // For large snapshots. All nodes of the machine have the same, whatever their number and their names.
+  std::filesystem::path machine_dir;
   // Shared by all machines, for large snapshots. Empty for none.
   std::filesystem::path snapshots_dir;
   bool is_preemptible = false;
