@@ -2,23 +2,16 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <openssl/sha.h>
 
 #include <algorithm>
 #include <cstring>
 
 #include "base/error.h"
+#include "base/sha256.h"
 
 namespace lazuli {
 
-Hash Hash::of(std::string_view data) {
-  Hash hash;
-  if (SHA256(reinterpret_cast<const unsigned char*>(data.data()), data.size(), hash.bytes.data()) ==
-      nullptr) {
-    throw Error("OpenSSL cannot compute SHA-256: check its configuration");
-  }
-  return hash;
-}
+Hash Hash::of(std::string_view data) { return sha256({data}); }
 
 Hash Hash::from_bytes(std::string_view raw) {
   Hash hash;

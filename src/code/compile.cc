@@ -14,6 +14,7 @@
 #include "base/bytes.h"
 #include "base/descriptor.h"
 #include "base/error.h"
+#include "base/file.h"
 #include "base/memory.h"
 #include "base/processor_time.h"
 
@@ -199,6 +200,13 @@ CompileResult CompileResult::parse(std::string_view bytes) {
 std::filesystem::path compiler_path() {
   if (const char* path = std::getenv("LAZULI_COMPILER")) return path;
   return std::filesystem::read_symlink("/proc/self/exe").parent_path() / "lazuli-compile";
+}
+
+// The linker puts a hash of the whole program in its first page. Hashing it all again would take most of a
+// replica's start.
+Hash version_of(const std::filesystem::path& compiler) {
+  constexpr size_t kPageBytes = 4096;
+  return Hash::of(read_file(compiler, kPageBytes));
 }
 
 CompileResult compile(const CompileRequest& request, const CompileLimits& limits) {

@@ -56,6 +56,8 @@ struct CompileResult {
 
 // $LAZULI_COMPILER, or else `lazuli-compile` beside the running program.
 std::filesystem::path compiler_path();
+// Differs between any two builds of a compiler. Throws Error if it cannot be read.
+Hash version_of(const std::filesystem::path& compiler);
 
 // Blocks until the child has ended.
 CompileResult compile(const CompileRequest& request, const CompileLimits& limits = {});

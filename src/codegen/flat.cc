@@ -84,10 +84,12 @@ std::vector<Symbol> extract_symbols(Procedure& procedure) {
 
 std::string fingerprint(const Procedure& procedure) {
   ByteWriter out;
+  out.byte(procedure.is_thunk() ? 1 : 0);
   write_numbers(out, procedure.locals);
   write_numbers(out, procedure.params);
   for (const Node& node : procedure.nodes) {
     out.byte(node.is_cold ? 1 : 0);
+    out.varint(node.instructions.size());
     for (const Instruction& instruction : node.instructions) write_instruction(out, instruction);
   }
   return out.take();

@@ -30,16 +30,11 @@ desugar::Request front_end_request(const code::CompileRequest& request) {
   return result;
 }
 
-// Changes whenever the compiler is built or installed again.
-std::string build_version() {
-  const std::filesystem::path self = "/proc/self/exe";
-  return fmt::format("{} {} ", file_size(self), last_write_time(self).time_since_epoch().count());
-}
-
 }  // namespace
 
 codegen::Cache cache_for(const code::CompileRequest& request) {
-  return {request.cache_folder, build_version()};
+  if (request.cache_folder.empty()) return {{}, {}};
+  return {request.cache_folder, code::version_of("/proc/self/exe").hex()};
 }
 
 std::unique_ptr<core::Program> to_core(const code::CompileRequest& request, const Options& options) {

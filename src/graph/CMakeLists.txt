@@ -1,6 +1,5 @@
 find_library(ZSTD_LIBRARY zstd REQUIRED)
-find_library(XXHASH_LIBRARY xxhash REQUIRED)
-lazuli_component(graph lazuli_machine lazuli_net lazuli_policy absl::flat_hash_map absl::inlined_vector spdlog::spdlog ${XXHASH_LIBRARY} ${ZSTD_LIBRARY})
+lazuli_component(graph lazuli_machine lazuli_net lazuli_policy absl::flat_hash_map absl::inlined_vector spdlog::spdlog ${ZSTD_LIBRARY})
 
 if(BUILD_TESTING)
   add_test(NAME unit.graph_without_regions COMMAND graph_test --gtest_filter=-*Region*:*Outboxes*:Relay*:Purses*)

@@ -1,12 +1,13 @@
 #include "memo/digest.h"
 
-#include <xxhash.h>
+#include "base/sha256.h"
 
 namespace lazuli::memo {
 
-Digest Digest::of(Of kind, std::string_view bytes, uint64_t seed) {
-  const XXH128_hash_t hash = XXH3_128bits_withSeed(bytes.data(), bytes.size(), seed);
-  return {hash.low64, (hash.high64 + static_cast<uint64_t>(kind)) << 8};
+Digest Digest::of(Of kind, std::string_view bytes, std::string_view more_bytes) {
+  const lazuli::Hash hash = sha256({{reinterpret_cast<const char*>(&kind), sizeof kind}, bytes, more_bytes});
+  ByteReader in(hash.view());
+  return read(in);
 }
 
 }  // namespace lazuli::memo

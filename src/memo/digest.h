@@ -1,4 +1,5 @@
-// The key of an entry in a write-once table: a hash that is long enough to stand for what was hashed.
+// The key of an entry in a write-once table. Nothing else is compared, so it is 128 bits of SHA-256, over all
+// that decides the entry's value: see docs/identities.md.
 #pragma once
 
 #include <cstddef>
@@ -9,23 +10,27 @@
 
 namespace lazuli::memo {
 
-struct Digest {
-  // These are 0 in `high`, so a table has a use for them.
-  static constexpr uint64_t kFreeBits = 0xff;
+// No two words give the same.
+inline uint64_t scramble(uint64_t word) {
+  const auto fold = [](uint64_t bits) { return bits ^ bits >> 32; };
+  return fold(fold(fold(word) * 0x2545f4914f6cdd1d) * 0x1e3779b97f4a7c15);
+}
 
+struct Digest {
   uint64_t low = 0;
   uint64_t high = 0;
 
-  // Digests of different kinds never meet.
-  enum class Of : uint8_t { kThunk, kName, kPart, kFlatForm };
-  static Digest of(Of kind, std::string_view bytes, uint64_t seed = 0);
-  // With one seed, no two words have the same.
-  static Digest of_word(uint64_t word, uint64_t seed) {
-    const auto fold = [](uint64_t bits) { return bits ^ bits >> 32; };
-    return {fold(fold(fold(word ^ seed) * 0x2545f4914f6cdd1d) * 0x1e3779b97f4a7c15), seed << 8};
+  enum class Of : uint8_t { kThunk, kName, kPart, kFlatForm, kTable };
+  // The two strings are hashed as one.
+  static Digest of(Of kind, std::string_view bytes, std::string_view more_bytes = {});
+
+  // The keys of a memo table, which goes by this digest. No two words have the same.
+  [[nodiscard]] Digest key_for(uint64_t word) const { return {scramble(word ^ low), high}; }
+  [[nodiscard]] Digest key_for(std::string_view flat_form) const {
+    return of(Of::kFlatForm, view(), flat_form);
   }
 
-  static Digest read(ByteReader& in) { return {in.word(), in.word() & ~kFreeBits}; }
+  static Digest read(ByteReader& in) { return {in.word(), in.word()}; }
   [[nodiscard]] std::string_view view() const { return {reinterpret_cast<const char*>(this), sizeof *this}; }
 
   auto operator<=>(const Digest&) const = default;

@@ -15,9 +15,15 @@
 
 namespace lazuli::memo {
 
-// A table's *name* is its number, and then the node that made it. The memoised function holds that as Bytes.
-inline uint64_t number_in(std::string_view name) { return ByteReader(name).word(); }
-inline std::string_view maker_in(std::string_view name) { return name.substr(sizeof(uint64_t)); }
+// A table's *name* is its digest, and then the node that made it. The memoised function holds that as Bytes.
+// The digest is part of every key. So its first word, the table's *number*, only says where entries are kept:
+// two tables of one number would share their room, and no entry.
+inline Digest digest_in(std::string_view name) {
+  ByteReader in(name);
+  return Digest::read(in);
+}
+inline uint64_t number_in(std::string_view name) { return digest_in(name).low; }
+inline std::string_view maker_in(std::string_view name) { return name.substr(sizeof(Digest)); }
 
 struct MemoTable {
   // What one evaluator has done since the loop last looked.

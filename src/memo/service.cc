@@ -56,8 +56,12 @@ Service::~Service() { heap_.remove_roots(this); }
 
 Value Service::open() {
   const std::scoped_lock lock(mutex_);
+  ByteWriter origin;
+  origin.word(seed_);
+  origin.word(start_.time_since_epoch().count());
+  origin.word(++tables_made_);
   ByteWriter out;
-  out.word(seed_ + ++tables_made_);
+  out.raw(Digest::of(Digest::Of::kTable, origin.view(), node_).view());
   out.raw(node_);
   const Value name = heap_.make_bytes(out.view());
   const TablePointer table = add(out.view());
@@ -68,14 +72,13 @@ Value Service::open() {
 }
 
 Value Service::find(Value name, Value key) {
-  const uint64_t number = name.object()[1];
+  const Digest whose = digest_in(name.bytes());
+  const uint64_t number = number_in(name.bytes());
   Recent& known = recent(number);
   if (known.name != name) known = {name, table_named(name)};
   MemoTable& table = *known.table;
-  const Digest digest =
-      is_word(key)
-          ? Digest::of_word(word_in(key), number)
-          : Digest::of(Digest::Of::kFlatForm, key.bytes().substr(sizeof(uint64_t), used_bytes(key)), number);
+  const Digest digest = is_word(key) ? whose.key_for(word_in(key))
+                                     : whose.key_for(key.bytes().substr(sizeof(uint64_t), used_bytes(key)));
   const WriteOnceTable::Found entry = table.entries.find(digest);
   if (entry.is_news && table.is_shared) ++table.outboxes[heap::this_evaluator()].news_read;
   if (!entry.value.empty()) return found(heap_, value_of(entry.value));

@@ -48,8 +48,11 @@ class Service : private heap::Roots {
   Value begin(Value ticket, Value thunk);
   void store(Value ticket, Value value);
 
-  // For the names of new tables. Not while any task runs.
-  void set_node(std::string node) { node_ = std::move(node); }
+  // For the names of new tables: no two of a node's runs start at one time. Not while any task runs.
+  void set_origin(std::string node, Time start) {
+    node_ = std::move(node);
+    start_ = start;
+  }
   // The tables from elsewhere that tasks have used since the last call. They are shared. It needs no access.
   std::vector<TablePointer> take_newcomers();
   [[nodiscard]] bool has_newcomers() const { return has_newcomers_; }
@@ -103,6 +106,7 @@ class Service : private heap::Roots {
   const uint64_t seed_;
   const std::function<bool(Value)> is_spoilt_;
   std::string node_;
+  Time start_{};
   alignas(128) Budget budget_;
   WriteOnceTable owned_{budget_, WriteOnceTable::Marks::kOwn, seed_};
   std::vector<Desk> desks_;

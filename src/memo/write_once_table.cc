@@ -50,8 +50,8 @@ void EntryBatch::withdraw(Digest key) {
 }
 
 std::string_view WriteOnceTable::Slot::value(uint8_t form) const {
-  if (form != kApart) return {reinterpret_cast<const char*>(&word), form < kApart ? form : size_t{0}};
-  const auto* const start = reinterpret_cast<const char*>(word);  // NOLINT(performance-no-int-to-ptr)
+  if (form != kApart) return {word_bytes.data(), form < kApart ? form : size_t{0}};
+  const auto* const start = reinterpret_cast<const char*>(word());  // NOLINT(performance-no-int-to-ptr)
   uint32_t length = 0;
   std::memcpy(&length, start, sizeof length);
   return {start + sizeof length, length};
@@ -71,15 +71,15 @@ WriteOnceTable::Slot& WriteOnceTable::slot_for(Block& block, Digest key) const {
 
 WriteOnceTable::Slot& WriteOnceTable::copy_slot(const Slot& from, Block& block) const {
   Slot& to = slot_for(block, from.key());
-  to.low = from.low;
-  to.word = from.word;
-  to.high.store(from.high, std::memory_order_relaxed);
+  to.key_bytes = from.key_bytes;
+  to.word_bytes = from.word_bytes;
+  to.state.store(from.state, std::memory_order_relaxed);
   return to;
 }
 
 void WriteOnceTable::copy_entry(const Slot& from, Shard& shard, Block& block) {
   Slot& to = copy_slot(from, block);
-  if (from.form() == kApart) to.word = put_apart(shard, from.value(kApart));
+  if (from.form() == kApart) to.set_word(put_apart(shard, from.value(kApart)));
 }
 
 WriteOnceTable::Block* WriteOnceTable::block_for(Digest key) const {
@@ -97,12 +97,12 @@ WriteOnceTable::Found WriteOnceTable::find(Digest key) const {
   if (block == nullptr) return {};
   __builtin_prefetch(first_slot(*block, key) + 3);
   Slot& slot = slot_for(*block, key);
-  const uint64_t high = slot.high;
-  const uint8_t form = high & kFormMask;
+  const uint8_t state = slot.state;
+  const uint8_t form = state & kFormMask;
   // Another key may just have taken the slot.
   if (form == kEmpty || slot.key() != key) return {};
-  const bool is_news = (high & kNews) != 0;
-  if (is_news) slot.high.store(high - kNews, std::memory_order_release);
+  const bool is_news = (state & kNews) != 0;
+  if (is_news) slot.state.store(state - kNews, std::memory_order_release);
   return {slot.value(form), form == kMarked, is_news};
 }
 
@@ -122,16 +122,16 @@ WriteOnceTable::Place::Place(WriteOnceTable& table, Digest key) : table_(table),
 std::string_view WriteOnceTable::Place::value() const { return slot_->value(slot_->form()); }
 
 std::optional<uint64_t> WriteOnceTable::Place::mark() const {
-  return slot_->form() == kMarked ? std::optional(slot_->word) : std::nullopt;
+  return slot_->form() == kMarked ? std::optional(slot_->word()) : std::nullopt;
 }
 
 void WriteOnceTable::Place::set(uint8_t form, uint64_t word) {
   if (slot_->form() == kEmpty) {
-    slot_->low = key_.low;
+    std::ranges::copy(key_.view(), slot_->key_bytes.begin());
     ++shard_->used_slots;
   }
-  slot_->word = word;
-  slot_->high.store(key_.high | form, std::memory_order_release);
+  slot_->set_word(word);
+  slot_->state.store(form, std::memory_order_release);
 }
 
 void WriteOnceTable::Place::set_value(std::string_view value, bool is_news) {
@@ -168,7 +168,8 @@ WriteOnceTable::Block* WriteOnceTable::make_block(size_t capacity) {
                [](char* page) { operator delete(page, alignment_for(kHugePageBytes)); }};
       page_used_bytes_ = 0;
     }
-    part = {page_, page_.get() + std::exchange(page_used_bytes_, page_used_bytes_ + bytes)};
+    part = {page_, page_.get() + page_used_bytes_};
+    page_used_bytes_ += heap::round_up(bytes, alignof(Block));
   }
   char* const memory = part != nullptr ? part.get() : allocate(bytes);
   std::memset(memory, 0, bytes);
@@ -210,7 +211,7 @@ void WriteOnceTable::split() {
   for (size_t number = 0; number < kShards; ++number) shards->all[number].block = &shards->blocks[number];
   for (const Slot& from : first_block_.load()->slots()) {
     if (from.form() == kEmpty) continue;
-    Shard& shard = shards->all[from.low % kShards];
+    Shard& shard = shards->all[from.key().low % kShards];
     copy_entry(from, shard, make_room(shard, from.key()));
     ++shard.used_slots;
   }
@@ -295,7 +296,7 @@ size_t WriteOnceTable::thin() {
   if (old == nullptr) return 0;
   const auto stays = [&](const Slot& slot) {
     return slot.form() == kMarked || (slot.form() != kEmpty && slot.form() != kWithdrawn &&
-                                      Digest::of_word(slot.low, salt_ + thinnings_).low % 2 == 0);
+                                      scramble(slot.key().low ^ (salt_ + thinnings_)) % 2 == 0);
   };
   const size_t kept = std::ranges::count_if(old->slots(), stays);
   const std::forward_list<std::string> old_values = std::exchange(shard.values, {});

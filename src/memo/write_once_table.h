@@ -18,6 +18,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <bit>
 #include <cstdint>
 #include <forward_list>
 #include <memory>
@@ -128,16 +129,20 @@ class WriteOnceTable {
   void clear();
 
  private:
-  // In the free bits of a key. From 1 to 8 it is the length of a value that is in the slot's word.
+  // A slot's state. From 1 to 8 it is the length of a value that is in the slot's word.
   enum Form : uint8_t { kEmpty = 0, kApart = 9, kMarked, kWithdrawn, kFormMask = 0x0f, kNews = 0x10 };
 
+  // All bytes, so that it has no padding.
   struct Slot {
-    uint64_t low;
-    std::atomic<uint64_t> high;  // It is written last.
-    uint64_t word;               // Of kApart: the address of a 32-bit length, which the value follows.
+    std::atomic<uint8_t> state;  // It is written last.
+    std::array<char, sizeof(Digest)> key_bytes;
+    std::array<char, sizeof(uint64_t)> word_bytes;
 
-    [[nodiscard]] Digest key() const { return {low, high & ~Digest::kFreeBits}; }
-    [[nodiscard]] uint8_t form() const { return high & kFormMask; }
+    [[nodiscard]] Digest key() const { return std::bit_cast<Digest>(key_bytes); }
+    [[nodiscard]] uint8_t form() const { return state & kFormMask; }
+    // Of kApart: the address of a 32-bit length, which the value follows.
+    [[nodiscard]] uint64_t word() const { return std::bit_cast<uint64_t>(word_bytes); }
+    void set_word(uint64_t word) { word_bytes = std::bit_cast<decltype(word_bytes)>(word); }
     [[nodiscard]] std::string_view value(uint8_t form) const;
   };
   // Its slots follow it. A key is in the first that is empty, from its own on.

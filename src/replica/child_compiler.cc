@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <asio/post.hpp>
 
-#include "base/file.h"
 #include "base/memory.h"
 #include "base/processors.h"
 #include "code/compile.h"
@@ -17,13 +16,6 @@ namespace {
 constexpr uint64_t kMaxCacheBytes = uint64_t{2} << 30;
 constexpr Duration kTrimInterval = 1s;
 constexpr size_t kMaxChildren = 8;
-
-// The linker puts a hash of the whole program in its first page. Hashing it all again would take most of a
-// replica's start.
-Hash compiler_version() {
-  constexpr size_t kPageBytes = 4096;
-  return Hash::of(read_file(code::compiler_path(), kPageBytes));
-}
 
 // For all children together. The rest is the replica's own.
 size_t memory_for_children() { return SystemMemory().limit_bytes() / 4 * 3; }
@@ -61,7 +53,7 @@ store::Bundle bundle_of(code::Executable executable) {
 }  // namespace
 
 ChildCompiler::ChildCompiler(const std::filesystem::path& cache_folder, std::function<void()> wake)
-    : version_(compiler_version()),
+    : version_(code::version_of(code::compiler_path())),
       library_(library_modules()),
       child_bytes_(std::min(code::CompileLimits().memory_bytes, memory_for_children() / child_count())),
       cache_(cache_folder, kMaxCacheBytes),

@@ -1,12 +1,12 @@
 // The words have been packed first if they expand to fewer bytes than their own.
 #include "snapshot/frames.h"
 
-#include <xxhash.h>
 #include <zstd.h>
 
 #include <cstring>
 
 #include "base/error.h"
+#include "base/sha256.h"
 #include "base/word_packing.h"
 
 namespace lazuli::snapshot {
@@ -38,8 +38,9 @@ FrameHead FrameHead::at(std::string_view bytes) {
 }
 
 FrameId id_of(Words words) {
-  const XXH128_hash_t hash = XXH3_128bits(words.data(), words.size_bytes());
-  return {hash.low64, hash.high64};
+  FrameId id;
+  std::memcpy(id.data(), sha256({bytes_of(words)}).bytes.data(), sizeof id);
+  return id;
 }
 
 Compressor::Compressor() : context_(ZSTD_createCCtx(), ZSTD_freeCCtx) {}

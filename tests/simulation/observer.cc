@@ -13,7 +13,7 @@ constexpr size_t kFields = 24;
 
 // Each evaluation of `memo` names a table of its own, which no program can see. Simulated nodes are in 10/8.
 bool is_name_of_table(std::string_view bytes) {
-  return bytes.size() == sizeof(uint64_t) + net::Peer::kWireBytes &&
+  return bytes.size() == sizeof(memo::Digest) + net::Peer::kWireBytes &&
          net::Peer::from_bytes(memo::maker_in(bytes)).address.ip >> 24 == 10;
 }
 

@@ -6,6 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include "machine/cells.h"
+
 namespace lazuli::graph {
 namespace {
 
@@ -25,6 +27,12 @@ bool is_small(Value value, int64_t& words_left) {
   if (value.is_immediate()) return true;
   return is_data(value) && (words_left -= static_cast<int64_t>(value.header().words())) >= 0 &&
          std::ranges::all_of(value.pointers(), [&](Value field) { return is_small(field, words_left); });
+}
+
+// For a small value.
+bool has_state(Value value) {
+  value = follow(value);
+  return value.is_immediate() ? machine::is_state(value) : std::ranges::any_of(value.pointers(), has_state);
 }
 
 // All of a value but its fields, which follow.
@@ -123,6 +131,7 @@ class EntryValues::Writer {
 
   bool write(Value value) {
     value = follow(value);
+    if (machine::is_state(value)) return false;
     if (!value.is_immediate()) {
       if (!is_data(value)) return false;
       if (const Digest* name = values_.names_.find(value)) return mention(*name);
@@ -171,6 +180,7 @@ void EntryValues::add_part(Value object, Digest name) {
 
 bool EntryValues::write(Digest key, Value value, int64_t most_words, EntryBatch& batch) {
   if (ByteWriter out; write_small_value(out, value, kCrumbWords)) {
+    if (has_state(value)) return false;
     batch.add(key, out.view());
     return true;
   }

@@ -1,5 +1,5 @@
-// Gives objects digests for names, and holds them weakly. A name passes from a thunk to its value. Its owner
-// is a Roots. Not thread-safe.
+// Gives objects digests for names, and holds them weakly. A name passes from a thunk to its value, but not to
+// a failure, which may stand for many different values. Its owner is a Roots. Not thread-safe.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "heap/heap.h"
+#include "machine/failure.h"
 #include "memo/digest.h"
 
 namespace lazuli::graph {
@@ -24,7 +25,7 @@ class ObjectNames {
   [[nodiscard]] const Digest* find(Value object) const {
     const Map& map = heap_.is_young(object) ? young_ : old_;
     const auto found = map.empty() ? map.end() : map.find(object.bits);
-    return found == map.end() ? nullptr : &found->second;
+    return found == map.end() || machine::is_failure(object) ? nullptr : &found->second;
   }
   // Of two names it keeps the lesser, as every node does.
   void add(Value object, Digest name) { add(heap_.is_young(object) ? young_ : old_, object, name); }

@@ -14,7 +14,7 @@ constexpr Duration kRestPerTable = 2us;
 
 SharedTables::SharedTables(const Options& options, Host& host, Counters& counters, memo::Service& service)
     : options_(options), host_(host), counters_(counters), service_(service) {
-  service_.set_node(options.self.bytes());
+  service_.set_origin(options.self.bytes(), host.now());
 }
 
 void SharedTables::set_nodes(std::vector<net::Peer> nodes) {

@@ -50,14 +50,16 @@ std::vector<Digest> Findings::names_of(std::span<const Value> objects) {
   take_new_names();
   std::vector<Digest> names;
   for (const Value object : objects) {
-    if (names_.find(object) == nullptr) {
-      ByteWriter out;
-      tables_.options.self.write(out);
-      out.word(++names_made_);
-      out.byte(0);  // No address is as long.
-      names_.add(object, Digest::of(Digest::Of::kName, out.view()));
+    if (const Digest* name = names_.find(object)) {
+      names.push_back(*name);
+      continue;
     }
-    names.push_back(*names_.find(object));
+    ByteWriter out;
+    tables_.options.self.write(out);
+    out.word(++names_made_);
+    out.byte(0);  // No address is as long.
+    names.push_back(Digest::of(Digest::Of::kName, out.view()));
+    names_.add(object, names.back());
   }
   return names;
 }

@@ -79,6 +79,11 @@ class ElementWriter {
     if (is_new_code && (header.kind() != Kind::Thunk || !verdict_on(tables_, header).is_repeatable()))
       return false;
     if (!copy_fields(element, header, words_.data())) return false;
+    // Variables are told apart by their objects, and one failure may stand for many values.
+    for (uint64_t& word : std::span(words_).first(header.pointers())) {
+      word = follow(Value{word}).bits;
+      if (machine::is_failure(Value{word})) return false;
+    }
     ++tables_.counters.thunks_copied;
     if (!is_new_code && thunks_.goes_on_with(words_)) {
       thunks_.advance();
@@ -116,7 +121,6 @@ class ElementWriter {
  private:
   void write_variable(Value value) {
     if (write_small_value(out_, value, kInlineWords)) return;
-    value = follow(value);
     const auto [found, is_new] = places_.try_emplace(value.bits, variables.size());
     if (is_new) variables.push_back(value);
     out_.byte(kVariable);

@@ -49,6 +49,8 @@ void TreeRecipes::name() {
 bool TreeRecipes::try_name(Tree& tree) {
   Directory& directory = tables_.directory;
   const Value value = follow(tree.value);
+  // Its recipe would come to stand for all else that has the same failure.
+  if (machine::is_failure(value)) return false;
   if (tree.expires_at != kNever) {
     const Costs::Verdict& verdict = tables_.costs.verdict(tree.code);
     if (!verdict.grows_tree) return !tree.address;
