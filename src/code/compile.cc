@@ -138,7 +138,7 @@ CompileResult run_child(std::string_view request, const CompileLimits& limits) {
       return {Status::OverLimit, fmt::format("compiling took more than {:g} seconds", seconds(limits.time))};
     }
     if (stalled >= kLongestStall) return {Status::Unavailable, "the compiler has stopped working"};
-    if (child.resident_bytes() > limits.memory_bytes) {
+    if (child.resident_bytes() + reply.size() > limits.memory_bytes) {
       return {Status::OverLimit, fmt::format("compiling needed more than {} MiB", limits.memory_bytes >> 20)};
     }
   }

@@ -24,8 +24,9 @@ struct CompileRequest {
   std::map<std::string, SourceFile> modules;  // By module name: all that are imported, except the library's.
   bool check_only = false;                    // `main` is any module, and no code is made.
   bool optimise = true;
-  bool is_trusted = false;             // It is the caller's own, so the compiler need not be confined.
-  std::filesystem::path cache_folder;  // Empty for none. Compilers may share one. Its contents are trusted.
+  bool is_trusted = false;  // It is the caller's own, so the compiler need not be confined.
+  // Empty for none. Compilers may share one. Its contents are trusted, so only a trusted request uses it.
+  std::filesystem::path cache_folder;
 
   [[nodiscard]] std::string serialise() const;
   static CompileRequest parse(std::string_view bytes);

@@ -18,10 +18,9 @@ class Cache {
  public:
   // With an empty path, it keeps nothing. It finds only what was stored with the same version.
   Cache(std::filesystem::path folder, std::string version);
-  virtual ~Cache() = default;
 
-  [[nodiscard]] virtual std::optional<std::string> find(const Hash& name) const;
-  virtual void store(const Hash& name, std::string_view value) const;
+  [[nodiscard]] std::optional<std::string> find(const Hash& name) const;
+  void store(const Hash& name, std::string_view value) const;
 
  private:
   [[nodiscard]] Hash key_for(const Hash& name) const { return Hash::of(version_ + name.hex()); }

@@ -109,8 +109,7 @@ std::vector<Job*> recall(std::deque<Job>& jobs, std::string_view precompiled, co
 }
 
 void compile_jobs(std::deque<Job>& jobs, const Options& options) {
-  const Cache own_cache(options.cache_folder, options.cache_version);
-  const Cache& cache = options.cache != nullptr ? *options.cache : own_cache;
+  const Cache cache(options.cache_folder, options.cache_version);
   std::vector<Job*> misses = recall(jobs, options.precompiled, cache);
   const size_t cores = llvm::hardware_concurrency().compute_thread_count();
   const size_t threads = options.threads != 0 ? options.threads : std::min(cores, kMaxThreads);

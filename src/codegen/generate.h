@@ -9,7 +9,6 @@
 #include <string_view>
 
 #include "code/executable.h"
-#include "codegen/cache.h"
 #include "core/core.h"
 
 namespace lazuli::codegen {
@@ -20,7 +19,6 @@ struct Options {
   std::string cache_version;  // Names this build of the compiler. Code that another made is not used.
   std::function<void(std::string_view step)> after_step;
   std::string_view precompiled;  // From this build's precompile().
-  const Cache* cache = nullptr;  // In place of the folder.
 };
 
 // The same program always gives the same bytes. Changes the program, and recurses as deeply as its

@@ -18,7 +18,6 @@
 #include "base/sandbox.h"
 #include "code/loader.h"
 #include "codegen/generate.h"
-#include "compiler/cache_clerk.h"
 #include "compiler/pipeline.h"
 #include "core/check.h"
 #include "core/print.h"
@@ -60,16 +59,17 @@ std::string_view precompiled() {
                                   reinterpret_cast<uintptr_t>(lazuli_precompiled)};
 }
 
-code::Executable compile_for_parent(const code::CompileRequest& request) {
+// A confined compiler has no cache, since a program that took it over could leave code there for others.
+code::Executable compile_for_parent(code::CompileRequest request) {
   if (request.is_trusted) return to_executable(request, {.precompiled = precompiled()});
-  const CacheClerk clerk(cache_for(request));
+  request.cache_folder.clear();
   try {
     Sandbox().enter();
   } catch (const Error& error) {
     throw std::system_error(EPERM, std::generic_category(),
                             fmt::format("cannot confine the compiler: {}", error.what()));
   }
-  return to_executable(request, {.precompiled = precompiled(), .cache = &clerk});
+  return to_executable(request, {.precompiled = precompiled()});
 }
 
 [[noreturn]] void serve_parent() {

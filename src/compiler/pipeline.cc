@@ -1,7 +1,5 @@
 #include "compiler/pipeline.h"
 
-#include <filesystem>
-
 #include "base/deep_stack.h"
 #include "base/error.h"
 #include "codegen/generate.h"
@@ -32,11 +30,6 @@ desugar::Request front_end_request(const code::CompileRequest& request) {
 
 }  // namespace
 
-codegen::Cache cache_for(const code::CompileRequest& request) {
-  if (request.cache_folder.empty()) return {{}, {}};
-  return {request.cache_folder, code::version_of("/proc/self/exe").hex()};
-}
-
 std::unique_ptr<core::Program> to_core(const code::CompileRequest& request, const Options& options) {
   std::unique_ptr<core::Program> program;
   run_on_deep_stack([&] {
@@ -51,12 +44,12 @@ code::Executable to_executable(const code::CompileRequest& request, const Option
   code::Executable executable;
   run_on_deep_stack([&] {
     if (request.check_only) return desugar::check(front_end_request(request));
-    const codegen::Cache own_cache = options.cache == nullptr ? cache_for(request) : codegen::Cache({}, {});
-    executable = codegen::generate(*to_core(request, options),
-                                   {.threads = options.threads,
-                                    .after_step = options.after_code_step,
-                                    .precompiled = options.precompiled,
-                                    .cache = options.cache == nullptr ? &own_cache : options.cache});
+    const std::string version = request.cache_folder.empty() ? "" : code::version_of("/proc/self/exe").hex();
+    executable = codegen::generate(*to_core(request, options), {.threads = options.threads,
+                                                                .cache_folder = request.cache_folder,
+                                                                .cache_version = version,
+                                                                .after_step = options.after_code_step,
+                                                                .precompiled = options.precompiled});
   });
   return executable;
 }

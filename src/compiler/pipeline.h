@@ -10,7 +10,6 @@
 #include <string_view>
 
 #include "code/compile.h"
-#include "codegen/cache.h"
 #include "core/core.h"
 
 namespace lazuli::compiler {
@@ -19,13 +18,9 @@ struct Options {
   // After "front", and after each pass of the optimiser.
   std::function<void(std::string_view step, const core::Program&)> after_core_step;
   std::function<void(std::string_view step)> after_code_step;
-  size_t threads = 0;                     // For LLVM. 0 chooses.
-  std::string_view precompiled;           // From this build's precompile().
-  const codegen::Cache* cache = nullptr;  // In place of cache_for().
+  size_t threads = 0;            // For LLVM. 0 chooses.
+  std::string_view precompiled;  // From this build's precompile().
 };
-
-// The request's folder, as this build of the compiler sees it.
-codegen::Cache cache_for(const code::CompileRequest& request);
 
 // The program as the code generator would get it.
 std::unique_ptr<core::Program> to_core(const code::CompileRequest& request, const Options& options = {});

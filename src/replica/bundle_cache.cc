@@ -22,8 +22,7 @@ BundleCache::BundleCache(const fs::path& folder, uint64_t max_bytes)
 // They may be deleted at any time. The folder above is not the cache's to make.
 void BundleCache::make_folders() const {
   std::error_code full;
-  for (const fs::path& folder : {folder_, folder_ / "programs", folder_ / "blocks"})
-    fs::create_directory(folder, full);
+  for (const fs::path& folder : {folder_, folder_ / "programs"}) fs::create_directory(folder, full);
 }
 
 uint64_t BundleCache::allowed_bytes() const {
@@ -31,11 +30,6 @@ uint64_t BundleCache::allowed_bytes() const {
   const uint64_t free_bytes = fs::space(folder_, error).available;
   if (error || free_bytes < store::kReserveBytes) return 0;
   return std::min(max_bytes_, (free_bytes - store::kReserveBytes) / 2);
-}
-
-fs::path BundleCache::block_folder() const {
-  make_folders();
-  return allowed_bytes() < store::kMaxSourceBytes ? fs::path() : folder_ / "blocks";
 }
 
 // A file is a checksum, then the key and the bundle.
@@ -55,8 +49,7 @@ void BundleCache::keep(const Hash& key, const store::Bundle& bundle) {
   const std::string body = store::bytes_of(key) + bundle.SerializeAsString();
   make_folders();
   if (body.size() > allowed_bytes()) return;
-  // The compiler has kept its blocks too.
-  if (estimated_bytes_ != UINT64_MAX) estimated_bytes_ += 2 * body.size();
+  if (estimated_bytes_ != UINT64_MAX) estimated_bytes_ += body.size();
   try {
     replace_file(file_of(key), store::bytes_of(Hash::of(body)) + body);
   } catch (const Error& error) {

@@ -1,4 +1,4 @@
-// Compiled programs on disk, a file each, beside the compiler's own cache of blocks. Thread-safe.
+// Compiled programs on disk, a file each. Thread-safe.
 //
 // Everything here can be made again, so nothing is synced, and a file that is damaged or cannot be written
 // counts as a miss. It never takes the store's reserve: it holds at most half of what is free beyond that.
@@ -17,12 +17,10 @@ class BundleCache {
  public:
   BundleCache(const std::filesystem::path& folder, uint64_t max_bytes);
 
-  // Empty if there is no room.
-  [[nodiscard]] std::filesystem::path block_folder() const;
   [[nodiscard]] std::optional<store::Bundle> find(const Hash& key) const;
   void keep(const Hash& key, const store::Bundle& bundle);
   [[nodiscard]] bool may_be_too_large() const { return estimated_bytes_ > allowed_bytes(); }
-  // Deletes the oldest files, blocks too, until the rest fit.
+  // Deletes the oldest files until the rest fit.
   void trim();
 
  private:

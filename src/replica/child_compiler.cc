@@ -87,7 +87,6 @@ store::Compiler::Result ChildCompiler::run(const Hash& key, const store::Program
   if (std::optional<store::Bundle> kept = cache_.find(key)) return {std::move(*kept)};
   code::CompileRequest request = request_for(program);
   request.check_only = goal == Goal::kCheckModule;
-  request.cache_folder = cache_.block_folder();
   const Time start = now();
   code::CompileResult compiled = code::compile(request, {.memory_bytes = child_bytes_, .cancel = &cancelled});
 

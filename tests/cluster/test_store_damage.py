@@ -118,7 +118,7 @@ def test_a_cache_that_is_deleted_under_a_running_replica_is_made_again(replicas)
     for number in ALL:
         shutil.rmtree(replicas.data(number) / "cache")
     replicas.save("first")
-    assert list(replicas.folder.glob("data*/cache/programs/*")) and list(replicas.folder.glob("data*/cache/blocks/*"))
+    assert list(replicas.folder.glob("data*/cache/programs/*"))
 
 
 def test_erasing_keeps_pace_with_a_file_that_cannot_shrink_yet(replicas, program):
@@ -150,18 +150,22 @@ def test_a_log_that_is_deleted_under_a_running_replica_is_noticed(replicas, suff
     assert replicas.records(0) >= held
 
 
-def test_a_cached_program_in_place_of_cached_blocks_is_a_miss(replicas):
-    replicas.save("first")
-    replicas.stop(*ALL)
-    programs = list(replicas.folder.glob("data*/cache/programs/*"))
-    blocks = list(replicas.folder.glob("data*/cache/blocks/*"))
-    assert programs and blocks
-    for file in blocks:
-        shutil.copy(programs[0], file)
-    for file in programs:
-        file.unlink()
-    replicas.up(*ALL)
-    replicas.save("second")
+def test_a_cached_program_in_place_of_another_is_a_miss(make_cluster, program):
+    cluster = make_cluster(1, "--node-memory=256M")
+
+    def run(number):
+        return cluster.ok("run", "--time-limit=60", program(f"main = print {number}"))
+
+    assert run(1) == "1\n"
+    first = next(cluster.folder.glob("data/*/cache/programs/" + "?" * 64))
+    assert run(2) == "2\n"
+    cluster.down()
+    others = [file for file in cluster.folder.glob("data/*/cache/programs/*") if file.name != first.name]
+    assert others
+    for file in others:
+        shutil.copy(first, file)
+    cluster.up()
+    assert run(2) == "2\n"
 
 
 def keep_the_scrubber_busy(replicas, program):

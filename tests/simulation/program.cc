@@ -24,6 +24,7 @@ Program Program::compile(const std::filesystem::path& main_file, std::vector<std
       if (&module != &source.sources(0))
         request.modules[module.module()] = {module.file_name(), module.text()};
     }
+    request.is_trusted = true;
     request.cache_folder = LAZULI_COMPILER_CACHE;
     code::CompileResult result = code::compile(request);
     if (!result.ok()) throw Error("{}", result.error);

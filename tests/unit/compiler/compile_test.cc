@@ -3,10 +3,12 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include <cstdio>
 #include <cstdlib>
 
+#include "base/file.h"
 #include "code/loader.h"
 #include "compiler/pipeline.h"
 #include "machine/standalone.h"
@@ -98,6 +100,29 @@ TEST(Compile, AMissingOrSilentCompilerIsUnavailable) {
     EXPECT_EQ(code::compile(program("main = print 1")).status, Status::Unavailable) << path;
   }
   unsetenv("LAZULI_COMPILER");
+}
+
+// Whatever it could store there, a program that had taken it over could store for other users.
+TEST(Compile, AConfinedCompilerLeavesNothingInACache) {
+  CompileRequest request = program("main = print (length (show (product [1 .. 77 :: Integer])))");
+  request.cache_folder = fmt::format("{}cache-{}", testing::TempDir(), getpid());
+  std::filesystem::create_directory(request.cache_folder);
+  for (const bool is_trusted : {false, true}) {
+    request.is_trusted = is_trusted;
+    EXPECT_EQ(output_of(request), "114\n");
+    EXPECT_EQ(std::filesystem::is_empty(request.cache_folder), !is_trusted);
+  }
+  std::filesystem::remove_all(request.cache_folder);
+}
+
+TEST(Compile, AnAnswerCountsTowardsTheLimitOnMemory) {
+  const std::filesystem::path talker = fmt::format("{}talker-{}", testing::TempDir(), getpid());
+  replace_file(talker, "#!/bin/sh\ncat >/dev/null\nexec head -c 200000000 /dev/zero\n");
+  std::filesystem::permissions(talker, std::filesystem::perms::owner_all);
+  setenv("LAZULI_COMPILER", talker.c_str(), 1);
+  EXPECT_EQ(code::compile(program("main = print 1"), {.memory_bytes = 64 << 20}).status, Status::OverLimit);
+  unsetenv("LAZULI_COMPILER");
+  std::filesystem::remove(talker);
 }
 
 TEST(Compile, TakesAThousandLiteralStrings) {
