@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "graph/regions/reference.h"
+#include "machine/failure.h"
 
 namespace lazuli::graph {
 
@@ -19,8 +20,10 @@ uint32_t WaysOut::add_mention(const Region& sealed, Value value, Origin origin, 
   return number;
 }
 
+// A failure may stand for different values, and a reader repairs each exit once.
 uint32_t WaysOut::add_exit(Value value) {
-  const auto found = std::ranges::find(exits_, value, &Exit::value);
+  const auto found =
+      machine::is_failure(value) ? exits_.end() : std::ranges::find(exits_, value, &Exit::value);
   if (found == exits_.end()) {
     private_exits_ += exits_.emplace_back(value, value.kind() != Kind::Remote).is_private ? 1 : 0;
     return exits_.size() - 1;

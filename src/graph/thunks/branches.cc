@@ -28,9 +28,10 @@ void Branches::start_packet() {
   numbers_.clear();
 }
 
+// A failure has no path, since it may stand for different values.
 void Branches::search() {
   const auto see = [&](Value object, size_t parent, size_t field) {
-    if (is_leaf(object) || visits_.size() == kTopObjects ||
+    if (is_leaf(object) || machine::is_failure(object) || visits_.size() == kTopObjects ||
         !numbers_.try_emplace(object.bits, visits_.size()).second)
       return false;
     visits_.push_back({object, static_cast<uint32_t>(parent), static_cast<uint32_t>(field)});

@@ -17,6 +17,13 @@ using bale::Spot;
 // It stays there when another evaluator resolves the entry.
 Spot spot_of(Value entry) { return {entry.object()[1 + kBaleEntry.pointers()]}; }
 
+// The entries of a bale are different values, so they do not become one object.
+Value twin_of(heap::Heap& heap, Value failure) {
+  const Value twin = heap.allocate(failure.header());
+  heap.write(twin.pointer(0), failure.pointer(0));
+  return twin;
+}
+
 }  // namespace
 
 bool leads_to_spilled(std::span<const Value> values) {
@@ -67,7 +74,8 @@ std::optional<Value> Bales::open(Value spilled) {
   std::string read(lot != nullptr ? lot->bytes() : 0, '\0');
   if (is_failure(body) || (lot != nullptr && !lot->read(read.data()))) {
     const Value failure = is_failure(body) ? body : make_loss();
-    for (const Value entry : std::exchange(bale.entries, {})) machine_.resolve(entry, failure);
+    for (const Value entry : std::exchange(bale.entries, {}))
+      machine_.resolve(entry, twin_of(heap_, failure));
     return std::nullopt;
   }
   ByteReader in(lot != nullptr ? read : body.bytes());
