@@ -1,5 +1,6 @@
 #include "graph/global_heap.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <spdlog/spdlog.h>
@@ -450,12 +451,12 @@ bool GlobalHeap::bale(const std::function<std::optional<machine::BalingPlan>()>&
     const Value value = tables.directory.value(entry);
     return is_long(value) && !spared.contains(value.bits) && !tables.has_recipe(value);
   });
+  const absl::Cleanup unbox = [&] { tables.directory.unbox_values(boxed); };
   machine::Baler baler(parts_->tables.machine);
   if (const std::optional<machine::BalingPlan> made = plan())
     baler.run(*made, [](Header remote, size_t field) {
       return remote == Card::kHeader && field == Card::kOriginal;
     });
-  tables.directory.unbox_values(boxed);
   return true;
 }
 

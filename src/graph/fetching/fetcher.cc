@@ -325,8 +325,9 @@ void Fetcher::keep(const Placeholder& asked, Value route, const Reply& reply) {
   const bool is_structure = reply.value.is_evaluated() && !reply.value.is_immediate() &&
                             (reply.value.header().pointer_count() > 0 || asked.was_dropped);
   const Entry entry = is_structure ? tables_.directory.find(reply.value) : kNoEntry;
-  const bool is_copy =
-      entry != kNoEntry && (tables_.directory.address(entry).origin != kSelf || asked.was_dropped);
+  // This node's own bytes may be the digits of an Integer, which must not be evicted.
+  const bool is_copy = entry != kNoEntry && (tables_.directory.address(entry).origin != kSelf ||
+                                             (asked.was_dropped && reply.value.kind() != Kind::Bytes));
   if (is_copy && asked.role == Role::Spark && unpacker_.last_yield().is_partial)
     tables_.directory.set(entry, Flag::Partial);
   if (asked.holder == kNoPeer) return;

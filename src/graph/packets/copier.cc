@@ -68,6 +68,7 @@ struct Chain {
   while (chain.cells < kMaxChainCells) {
     const Value cell = follow(chain.last.pointer(tail));
     if (!is_fresh(cell, header) || (is_narrow && !are_narrow(raws_of(cell, header)))) break;
+    if (tail == 0 && digit_bytes(cell, header) > 0) break;
     pen.raws(raws_of(cell, header), is_narrow);
     if (!put_leaves(pen, writer, cell, tail)) break;
     chain = {pen, cell, chain.cells + 1};
@@ -145,7 +146,8 @@ Copier::Stop Copier::run_stretch(Rules rules) {
       const size_t limit_bytes = note == kPrivate ? rules.private_limit_bytes : rules.limit_bytes;
       const bool may_be_lazy = header.kind() == Kind::Array && count >= kLeastLazyArrayLength;
       if (has_mark(header, Mark::Named) || has_mark(header, Mark::Piece) || may_be_lazy || is_entry_point ||
-          is_aside || pen.at - start + count >= limit_bytes) {
+          is_aside || pen.at - start + count >= limit_bytes ||
+          (header.unmarked() == machine::kBig && !writer_.admit(digit_bytes(value, header)))) {
         return stop(Stop::kDecision);
       }
     }

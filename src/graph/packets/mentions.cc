@@ -1,7 +1,5 @@
 #include "graph/packets/mentions.h"
 
-#include "machine/spill/objects.h"
-
 namespace lazuli::graph {
 
 Mentions::Taken Mentions::take_reference(const Reference& reference, Place place) {
@@ -64,9 +62,6 @@ Value Mentions::adopt(Entry entry, Value object) {
   if (Placeholder* record = tables_.placeholders.of(old)) {
     if (!object.is_evaluated() && tables_.directory.has(entry, Flag::Spent)) return old;
     tables_.placeholders.resolve(*record, object);
-  } else if (machine::is_spilled(old)) {
-    // They may be the digits of an Integer, which cannot wait.
-    if (object.is_immediate() || object.kind() != Kind::Bytes) return old;
   } else if (!is_lost(old) && !(graph::Reference::is(old) && object.is_evaluated())) {
     return tables_.directory.value(entry);
   }

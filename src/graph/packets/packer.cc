@@ -13,6 +13,8 @@ namespace {
 
 // An array cannot be cut, so its elements get room of their own.
 constexpr size_t kElementBytes = 32;
+// Every object takes a byte, and their numbers have 32 bits.
+constexpr size_t kMostElementsBytes = size_t{1} << 30;
 constexpr size_t kHeadBytesPerRoot = 192;
 // A smaller array is probably a node of a map.
 constexpr size_t kMaxNodeElements = 64;
@@ -30,6 +32,12 @@ bool is_barely_begun(Value list) {
   for (int cells = 0; cells < kMostCells && !is_leaf(list) && list.header().unmarked() == kCell; ++cells)
     list = follow(list.pointer(1));
   return !list.is_evaluated() && list.header().is_thunk();
+}
+
+// A packet with loans is never cut into pieces, so it has no root that is long by itself.
+bool is_vast(Value root) {
+  if (!root.is_evaluated() || root.is_immediate()) return false;
+  return root.header().words() * sizeof(Value) + digit_bytes(root, root.header()) > Pieces::kBytes;
 }
 
 // Whether sending it again costs less than the risk that its reader has dropped it.
@@ -57,7 +65,6 @@ Packer::Result Packer::pack(const Plan& plan, std::span<const Value> roots, std:
   last_variables_ = {};
   cuts_ = regions_ = 0;
   estimate_steps_ = kEstimateSteps;
-  has_left_bytes_ = false;
   set_limits(roots);
   may_grow_ = plan_.roots == Plan::Roots::Values && plan_.whole_bytes == 0 &&
               plan_.order == Order::DepthFirst && 2 * limit_ >= kLargePacketBytes;
@@ -234,6 +241,7 @@ void Packer::put_extras(std::span<const Address> extras) {
     if (value.is_evaluated() ? tables_.is_regrown(value, plan_.reader)
                              : !tables_.thunks.suits(value, value.header(), plan_.reader))
       continue;
+    if (result_.has_loans && is_vast(value)) continue;
     plan_.resends =
         resends || (directory.is_reader(entry, plan_.reader) && !directory.has(entry, Flag::Visited));
     limit_ = private_limit_ = plan_.goes_on || plan_.lends ? end : std::min(end, writer_.size() + each_bytes);
@@ -251,6 +259,7 @@ inline void Packer::put(Value value, Place place) {
   value = look(tables_.machine, place.is_root ? value : follow_selectors(value));
   if (Reference::is(value)) value = look(tables_.machine, tables_.regions.see_through(value));
   if (is_leaf(value)) return writer_.put_leaf(value);
+  if (!place.is_root && must_stay_along(value, place.parent)) return put_digits(value);
   if (try_region(value, place)) return;
   if (place.is_variable && !lent_.empty() && try_branch(value, place.parent)) return;
   value.is_evaluated() ? put_evaluated(value, place) : put_unevaluated(value, place);
@@ -264,11 +273,10 @@ bool Packer::is_headless(Value value) {
 // See Note [Heads] for why a root is copied, unless it is a region by itself.
 bool Packer::try_region(Value value, Place place) {
   if (plan_.reader == kSelf || (place.is_root && plan_.is_repair)) return false;
-  const bool may_be_in_region = value.is_evaluated()
-                                    ? Origins::may_have(value.header()) && !plan_.is_deposit &&
-                                          (place.is_root ? value.kind() >= Kind::Array || is_headless(value)
-                                                         : !must_stay_along(value, place.parent))
-                                    : Reference::is(value);
+  const bool may_be_in_region =
+      value.is_evaluated() ? Origins::may_have(value.header()) && !plan_.is_deposit &&
+                                 (!place.is_root || value.kind() >= Kind::Array || is_headless(value))
+                           : Reference::is(value);
   // Many regions in one packet are probably the results of many nodes.
   const Relaying relaying = regions_ >= kMaxRelayedRegions                  ? Relaying::Never
                             : plan_.is_relay                                ? Relaying::Always
@@ -299,11 +307,10 @@ void Packer::put_evaluated(Value value, Place place) {
   // Large bytes in a result may be for a third node, or for none.
   const bool is_part = is_far(header) || (plan_.is_result && header.kind() == Kind::Bytes &&
                                           header.byte_count() > kFirstPacketBytes);
-  const bool goes_along =
-      !place.is_root && (is_part ? must_stay_along(value, place.parent)
-                                 : must_go_along(value, place.parent, tables_.options.packet_bytes));
-  if (directory.visit(entry) && !(goes_along && has_left_bytes_))
-    return writer_.put_seen(directory.address(entry));
+  if (directory.visit(entry)) return writer_.put_seen(directory.address(entry));
+  const bool goes_along = !place.is_root && !is_part && header.kind() == Kind::Bytes &&
+                          tables_.options.packet_bytes == 0 && writer_.admit(header.byte_count());
+  if (place.is_root && is_vast(value)) plan_.lends = false;
 
   if (!is_new && try_recipe(value, entry, place)) return;
 
@@ -316,10 +323,10 @@ void Packer::put_evaluated(Value value, Place place) {
   if (place.is_root && header.kind() == Kind::Array && plan_.whole_bytes == 0 &&
       tables_.options.packet_bytes == 0) {
     limit_ = private_limit_ =
-        std::max(private_limit_, writer_.size() + header.pointer_count() * kElementBytes);
+        std::max(private_limit_,
+                 writer_.size() + std::min(header.pointer_count() * kElementBytes, kMostElementsBytes));
   }
   if (place.is_root || goes_along) return put_copy(value, entry, note);
-  has_left_bytes_ = has_left_bytes_ || header.kind() == Kind::Bytes;
 
   // The maker of a result keeps its parts, but not its head.
   const bool is_lost_head = !is_new && plan_.roots == Plan::Roots::Sparks &&
@@ -331,7 +338,7 @@ void Packer::put_evaluated(Value value, Place place) {
        (directory.is_reader(entry, plan_.reader) || directory.address(entry).origin == plan_.reader));
   const bool fits = !place.is_aside && !is_part && header.kind() != Kind::Bytes &&
                     has_room(header.pointer_count(), is_private) &&
-                    !tables_.arrays.is_lazy(value, plan_.reader);
+                    !tables_.arrays.is_lazy(value, plan_.reader) && writer_.admit(digit_bytes(value, header));
   if (fits && (!is_known || plan_.resends || (plan_.reader != kSelf && is_tiny(value))))
     return put_copy(value, entry, note);
   if (is_known) return put_known(value, entry);
@@ -339,6 +346,11 @@ void Packer::put_evaluated(Value value, Place place) {
   if (!place.is_element) ++cuts_;
   if (plan_.is_result) put_size(value);
   put_reference(entry);
+}
+
+void Packer::put_digits(Value digits) {
+  Listing::Stretch(listing_, 1).skip();
+  writer_.put_contents(digits);
 }
 
 void Packer::put_copy(Value value, Entry entry, uint64_t note) {
@@ -349,7 +361,9 @@ void Packer::put_copy(Value value, Entry entry, uint64_t note) {
 
 void Packer::put_unevaluated(Value value, Place place) {
   // A loss is sent only to whoever asks for that very value, who may know another way to it.
-  if (machine::is_failure(value) && (place.is_root || !is_lost(value))) return writer_.put_failure(value);
+  if (machine::is_failure(value) &&
+      (place.is_root || (!is_lost(value) && writer_.admit(machine::message_of(value).size()))))
+    return writer_.put_failure(value);
   Directory& directory = tables_.directory;
   const Entry entry = directory.name(value);
   if (directory.visit(entry)) return writer_.put_seen(directory.address(entry));
@@ -467,9 +481,10 @@ bool Packer::try_lazy_array(Value array, Entry entry) {
     walk_.push(array, begin, end, 0);
     pointers += end - begin;
   }
-  limit_ +=
-      writer_.size() +
-      (tables_.options.packet_bytes == 0 ? (pointers + ThunkCopies::kClosedObjects) * kElementBytes : 0);
+  limit_ += writer_.size() +
+            (tables_.options.packet_bytes == 0
+                 ? std::min((pointers + ThunkCopies::kClosedObjects) * kElementBytes, kMostElementsBytes)
+                 : 0);
   return true;
 }
 

@@ -116,6 +116,7 @@ class Packer {
   bool is_headless(Value value);
   bool try_region(Value value, Place place);
   void put_evaluated(Value value, Place place);
+  void put_digits(Value digits);
   void put_copy(Value value, Entry entry, uint64_t note);
   void put_unevaluated(Value value, Place place);
   bool try_copy(Value thunk, Header header, Entry entry, Place place);
@@ -154,8 +155,7 @@ class Packer {
   size_t regions_ = 0;  // Mentions of them.
   std::array<Value, 16> last_variables_;
   std::vector<Entry> brought_;
-  bool has_left_bytes_ = false;  // So a second mention of bytes may not find them there.
-  bool names_bulk_ = false;      // It calls something known that is still on its way.
+  bool names_bulk_ = false;  // It calls something known that is still on its way.
 };
 
 }  // namespace lazuli::graph

@@ -14,6 +14,7 @@
 #include "base/bytes.h"
 #include "code/object.h"
 #include "code/snapshot.h"
+#include "machine/big.h"
 #include "table/far.h"
 
 namespace lazuli::graph {
@@ -22,8 +23,10 @@ inline constexpr size_t kFirstPacketBytes = 2048;
 inline constexpr size_t kLargePacketBytes = size_t{32} << 10;
 inline constexpr size_t kMaxPacketBytes = size_t{1} << 20;
 
-// Longer bytes are fetched by themselves.
+// Bytes, Integers and failures go with what points to them, whatever the budget, up to so much each and in
+// all. The others are fetched by themselves.
 inline constexpr size_t kMaxAlongBytes = size_t{64} << 10;
+inline constexpr size_t kMaxAlongTotalBytes = size_t{64} << 20;
 
 // A shorter array of thunks goes like any other object. See Note [Lazy arrays].
 inline constexpr size_t kLeastLazyArrayLength = 256;
@@ -95,16 +98,17 @@ inline bool has_identity(Header header) {
   return header.kind() != Kind::Array || header.low() > 0;
 }
 
-// The digits of an Integer always go with it, since the primitives that read them cannot wait.
+// The digits of an Integer always go with it, since the primitives that read them cannot wait. They go
+// without an address, so that it never takes a copy of them that may be evicted.
 inline bool must_stay_along(Value object, Value parent) {
-  constexpr Header kBigInteger = Header::make(Kind::Constructor, 1, 1);
-  return object.kind() == Kind::Bytes && parent.header().unmarked() == kBigInteger;
+  return object.kind() == Kind::Bytes && parent.header().unmarked() == machine::kBig;
 }
 
-// Other bytes go with what points to them, unless they are long.
-inline bool must_go_along(Value object, Value parent, size_t fixed_packet_bytes) {
-  return must_stay_along(object, parent) || (object.kind() == Kind::Bytes && fixed_packet_bytes == 0 &&
-                                             object.header().byte_count() <= kMaxAlongBytes);
+// How many bytes must stay with an object that has this header.
+inline size_t digit_bytes(Value object, Header header) {
+  if (header.unmarked() != machine::kBig) return 0;
+  const Value digits = follow(object.pointer(0));
+  return !digits.is_immediate() && digits.kind() == Kind::Bytes ? digits.header().byte_count() : 0;
 }
 
 inline bool is_leaf(Value value) {

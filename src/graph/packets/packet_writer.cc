@@ -9,6 +9,7 @@ namespace lazuli::graph {
 
 void PacketWriter::start(PeerId reader) {
   bytes_.clear();
+  along_bytes_ = 0;
   reader_ = reader;
   next_ = {};
   if (!shapes_.empty()) recent_shapes_ = {};

@@ -101,6 +101,13 @@ class PacketWriter {
   std::string_view finish();
   [[nodiscard]] size_t size() const { return bytes_.size(); }
 
+  // Whether so many bytes may go along. If so, it counts them.
+  bool admit(size_t bytes) {
+    if (bytes > kMaxAlongBytes || along_bytes_ + bytes > kMaxAlongTotalBytes) return false;
+    along_bytes_ += bytes;
+    return true;
+  }
+
   // A pen with room for so many bytes. Nothing else may be put until it is closed.
   Pen open(size_t bytes) { return {bytes_.reserve(bytes)}; }
   void close(Pen pen) { bytes_.set_end(pen.at); }
@@ -147,6 +154,7 @@ class PacketWriter {
   Links& links_;
   CodeTable& code_;
   Scratch<char8_t> bytes_;
+  size_t along_bytes_ = 0;
   PeerId reader_ = kNoPeer;
   Address next_;
   uint32_t last_named_ = 0;

@@ -1,6 +1,6 @@
 #include "graph/regions/decoder.h"
 
-#include <absl/hash/hash.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <ranges>
@@ -201,8 +201,7 @@ Value Decoder::take_shared(const char8_t*& at, const char8_t* end, Value* top) {
   const std::u8string_view ops(at, length);
   at += length;
   shared_.resize(kSharedEntries);
-  Shared& shared = shared_[absl::HashOf(std::string_view(reinterpret_cast<const char*>(ops.data()), length)) %
-                           kSharedEntries];
+  Shared& shared = shared_[XXH3_64bits(ops.data(), length) % kSharedEntries];
   if (std::u8string_view(shared.ops.data(), shared.length) == ops) return shared.value;
   const bool had_mentions = std::exchange(has_mentions_, false);
   run(ops.data(), at, top);

@@ -43,8 +43,7 @@ void write_label(ByteWriter& out, const Region::Label& label) {
 }
 
 Region::Label read_label(ByteReader& in, Address address) {
-  return {address, static_cast<uint32_t>(in.varint()), static_cast<uint32_t>(in.varint()),
-          static_cast<uint32_t>(in.varint() - 1)};
+  return {address, static_cast<uint32_t>(in.varint()), in.varint(), static_cast<uint32_t>(in.varint() - 1)};
 }
 
 void write_range(ByteWriter& out, PieceRange range) {

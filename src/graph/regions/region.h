@@ -28,6 +28,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/error.h"
 #include "code/object.h"
 #include "graph/address.h"
 #include "graph/regions/format.h"
@@ -78,6 +79,7 @@ class PieceBlock {
   [[nodiscard]] size_t size() const { return size_; }
   [[nodiscard]] size_t room() const { return capacity_ - size_; }
   void append(const void* bytes, size_t count) {
+    LAZULI_CHECK_JOB(count <= room());
     std::memcpy(bytes_.get() + size_, bytes, count);
     size_ += count;
   }

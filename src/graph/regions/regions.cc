@@ -85,6 +85,8 @@ bool Regions::open(Value remote) {
   const Value value = value_of(remote);
   if (follow(value) == remote) return false;
   if (!tables_.machine.try_resolve(remote, value) || reference.parent.is_immediate()) return true;
+  // The parent may have been evicted since.
+  if (!reference.parent.is_evaluated()) return true;
   Value& field = reference.parent.pointer(reference.field);
   if (load(field) != remote) return true;
   if (std::exchange(reference.is_column, false) && !reference.region().is_cut_off) {

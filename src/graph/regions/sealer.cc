@@ -27,7 +27,8 @@ constexpr uint32_t kMaxSiblings = 64;
 constexpr size_t kDeepestTree = 512;
 constexpr size_t kSpareDepth = 1024;  // For the elements of the last cells.
 constexpr size_t kMaxBlockBytes = size_t{256} << 10;
-constexpr size_t kMaxOpsBytes = size_t{1} << 30;
+// Lengths and counts are kept in 32 bits, and a span in 31. A stretch adds far less than this to any of them.
+constexpr size_t kMaxCount = size_t{1} << 30;
 constexpr size_t kFreeDetours = 8;
 constexpr size_t kDoubtfulDetours = 512;
 constexpr size_t kDetoursPerShared = 4;
@@ -97,7 +98,7 @@ Sealer::~Sealer() { heap_.remove_roots(this); }
 bool Sealer::begin() {
   // It may have been deposited since it was declared.
   const Value root = follow(card_.pointer(Card::kOriginal));
-  if (!root.is_evaluated() || regions_.room_bytes() < root.header().words() * sizeof(Value)) return false;
+  if (!root.is_evaluated() || !has_room_for(root.header().words() * sizeof(Value))) return false;
   may_be_graph_ =
       root.kind() == Kind::Constructor || (root.kind() == Kind::Array && !region_.may_have_columns);
   is_graph_ = may_be_graph_ && (is_graph_ || regions_.has_graphs(region_.label.family));
@@ -120,6 +121,10 @@ bool Sealer::run(size_t steps) {
   }
   for (; steps > 0 && frames_.size() > 0; steps -= std::min(steps, kStretchSteps)) {
     is_graph_ ? walk_graph(kStretchSteps) : walk(kStretchSteps);
+    if (has_outgrown_format()) {
+      decline();
+      return true;
+    }
     manifest_.is_deep = manifest_.is_deep || frames_.size() > kDeepestTree;
     const bool proves_graph = shares_much() || has_cycle_ || rests_.size() > most_detours() || is_open_list_;
     if (may_be_graph_ && !is_graph_ && (proves_graph || proves_directory())) {
@@ -407,7 +412,8 @@ void Sealer::put_exit(Value value) {
 // All but its pointers.
 void Sealer::put_object(Value object) {
   const Header header = object.header();
-  char8_t* at = ops_.reserve(kMaxStepBytes + (header.kind() == Kind::Bytes ? header.byte_count() : 0));
+  const std::string_view bytes = bytes_to_copy(object);
+  char8_t* at = ops_.reserve(kMaxStepBytes + bytes.size());
   if (header.kind() == Kind::Constructor) {
     put_constructor(at, object, header);
   } else if (header.kind() == Kind::Function) {
@@ -419,11 +425,23 @@ void Sealer::put_object(Value object) {
     put_number(at, header.low());
   } else {
     *at++ = piece::kBytes;
-    put_number(at, header.byte_count());
-    std::memcpy(at, object.data(), header.byte_count());
-    at += header.byte_count();
+    put_number(at, bytes.size());
+    std::memcpy(at, bytes.data(), bytes.size());
+    at += bytes.size();
   }
   ops_.set_end(at);
+}
+
+// Bytes are all that can make one step long. If they find no room, the seal is declined after this stretch.
+std::string_view Sealer::bytes_to_copy(Value object) {
+  if (object.kind() != Kind::Bytes) return "";
+  const std::string_view bytes = object.bytes();
+  if (bytes.size() > kMaxStepBytes && !has_room_for(bytes.size())) has_left_bytes_ = true;
+  return has_left_bytes_ ? "" : bytes;
+}
+
+bool Sealer::has_room_for(size_t bytes) const {
+  return ops_.size() + bytes <= kMaxCount && manifest_.bytes + ops_.size() + bytes <= regions_.room_bytes();
 }
 
 void Sealer::push(Value object, Role role) {
@@ -481,7 +499,7 @@ void Sealer::share_ops(const Frame& frame) {
 
 // Long bytes go straight from the heap to their piece.
 void Sealer::cut(const Frame& frame) {
-  const std::string_view bytes = frame.object.kind() == Kind::Bytes ? frame.object.bytes() : "";
+  const std::string_view bytes = bytes_to_copy(frame.object);
   if (frame.object.kind() == Kind::Bytes) {
     char8_t* at = ops_.reserve(kMaxStepBytes);
     *at++ = piece::kBytes;
@@ -508,6 +526,7 @@ void Sealer::cut(const Frame& frame) {
 
 void Sealer::add_piece(std::span<const char8_t> ops, std::string_view bytes, uint32_t span, bool is_common) {
   std::vector<PieceBlock>& blocks = is_common ? common_blocks_ : blocks_;
+  LAZULI_CHECK_JOB(ops.size() + bytes.size() <= UINT32_MAX);
   const piece::Prefix prefix{static_cast<uint32_t>(ops.size() + bytes.size()), span};
   const size_t size = sizeof prefix + prefix.length;
   if (blocks.empty() || blocks.back().room() < size) {
@@ -569,9 +588,14 @@ bool Sealer::must_decline() const {
        vertices_->sent_before() >
            kFreeSentVertices + kSentPerNewVertex * (vertices_->size() - vertices_->sent_before())))
     return true;
-  return has_cycle_ || shares_much() || has_many_detours() ||
-         ways_out_.exits() + kStretchSteps > piece::kMaxExits || ops_.size() > kMaxOpsBytes ||
-         bytes > regions_.room_bytes();
+  return has_cycle_ || shares_much() || has_many_detours() || bytes > regions_.room_bytes();
+}
+
+bool Sealer::has_outgrown_format() const {
+  return has_left_bytes_ || ways_out_.exits() > piece::kMaxExits ||
+         std::max({ops_.size(), shared_ops_.size(), known_.size(),
+                   size_t{manifest_.pieces} + manifest_.commons, vertices_ ? vertices_->size() : 0}) >
+             kMaxCount;
 }
 
 void Sealer::forget() {
@@ -613,7 +637,7 @@ void Sealer::finish() {
   blocks_.insert(blocks_.begin(), std::move_iterator(common_blocks_.begin()),
                  std::move_iterator(common_blocks_.end()));
   ways_out_.hand_to(region_, manifest_, heap_);
-  if (is_graph_)
+  if (vertices_)
     regions_.note_graph(region_.label.family, kVerticesPerRepeat * vertices_->repeats() > vertices_->size());
   const bool is_worn = manifest_.is_worn();
   regions_.note_sealed(region_, manifest_.bytes);

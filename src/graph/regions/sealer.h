@@ -90,6 +90,8 @@ class Sealer : private heap::Roots {
   void put_foreign(Value value, Origin origin, uint32_t span);
   void put_exit(Value value);
   void put_object(Value object);
+  std::string_view bytes_to_copy(Value object);
+  [[nodiscard]] bool has_room_for(size_t bytes) const;
   void push(Value object, Role role);
   [[nodiscard]] bool is_too_deep(Header header) const;
   [[nodiscard]] bool is_on_spine() const;
@@ -110,6 +112,7 @@ class Sealer : private heap::Roots {
   [[nodiscard]] size_t most_detours() const;
   [[nodiscard]] bool has_many_detours() const;
   [[nodiscard]] bool must_decline() const;
+  [[nodiscard]] bool has_outgrown_format() const;
   void forget();
   void decline();
   void finish();
@@ -135,6 +138,7 @@ class Sealer : private heap::Roots {
   size_t small_pieces_ = 0;
   size_t shared_frames_ = 0;
   bool has_cycle_ = false;
+  bool has_left_bytes_ = false;
   bool is_open_list_ = false;
   bool is_self_contained_ = true;
   Meetings meetings_;
