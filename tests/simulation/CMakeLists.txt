@@ -10,6 +10,7 @@ foreach(program simulate predict)
   target_link_libraries(${program} PRIVATE simulation)
   add_dependencies(${program} lazuli-compile)
 endforeach()
+target_link_libraries(simulate PRIVATE absl::symbolize)
 
 add_test(NAME simulation COMMAND simulate --seeds 600)
 add_test(NAME simulation_idioms COMMAND simulate --seeds 360 --shapes idioms)
@@ -24,6 +25,8 @@ add_test(NAME simulation_rollbacks_of_selectors COMMAND simulate --seeds 500 --f
 add_test(NAME simulation_rollbacks_of_chains COMMAND simulate --seeds 400 --faults rollbacks --shapes
                                                      "idioms chains map")
 add_test(NAME simulation_regions COMMAND simulate --seeds 460 --shapes regions)
+add_test(NAME simulation_lost_spills COMMAND simulate --seeds 900 --faults lost-spills --shapes losses)
+add_test(NAME simulation_repeats COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/seeds_repeat.sh $<TARGET_FILE:simulate>)
 add_test(NAME simulation_tables COMMAND simulate --seeds 280 --shapes tables)
 add_test(NAME simulation_memos COMMAND simulate --seeds 144 --shapes memos)
 add_test(NAME simulation_streams COMMAND simulate --seeds 110 --shapes streams)

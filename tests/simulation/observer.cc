@@ -46,12 +46,14 @@ bool Observer::on_event() {
   return disagreement_.empty();
 }
 
+// It reads every placeholder, so it waits for the job's first search.
 void Observer::follow_reports() {
   for (size_t node = 0; node < cluster_.size(); ++node) {
     if (cluster_.node(node) == nullptr) continue;
     for (const auto& [run, job] : cluster_.node(node)->node().jobs()) {
-      if (job->evaluation() != nullptr)
-        reports_.follow_loans(absl::HashOf(run), job->evaluation()->global_heap());
+      if (job->evaluation() == nullptr) continue;
+      has_searched_ = has_searched_ || job->evaluation()->machine().board().has_been_used();
+      if (has_searched_) reports_.follow_loans(absl::HashOf(run), job->evaluation()->global_heap());
     }
   }
 }

@@ -51,6 +51,7 @@ class Observer {
 
   Cluster& cluster_;
   RecalledReports reports_{cluster_.program().executable};
+  bool has_searched_ = false;
   absl::flat_hash_map<uint64_t, uint64_t> heads_;  // By place.
   std::vector<Sight> sights_;                      // That have yet to be compared.
   std::array<Gaze, 2> gazes_{Gaze{.depth = 3, .objects_per_event = 40},

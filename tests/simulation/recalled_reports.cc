@@ -31,10 +31,10 @@ void RecalledReports::follow_loans(uint64_t run, graph::GlobalHeap& heap) {
   absl::flat_hash_set<graph::Address> still_lent;
   for (const graph::Id id : tables.placeholders.ids()) {
     const graph::Placeholder& record = *tables.placeholders.find(id);
+    if (!record.address || graph::Routes::run_of(record.route())) continue;
     // A loan that was restored from a snapshot is an ordinary placeholder, but for its route.
     const std::optional<graph::Anchor> anchor = tables.routes.find_anchor(record.route(), 0);
-    if (!record.address || !anchor || !anchor->value || !anchor->path.empty() || !is_report(*anchor->value))
-      continue;
+    if (!anchor || !anchor->value || !anchor->path.empty() || !is_report(*anchor->value)) continue;
     lender.awaited.insert(record.address);
     if (record.failures == 0) still_lent.insert(record.address);
   }

@@ -14,7 +14,10 @@ namespace {
 
 // Long enough for a job to be evaluated many times over, and to wait out any timer.
 constexpr Duration kPatience = 10min;
+// Unlike a limit on processor time, it is the same on every machine.
+constexpr uint64_t kMaxEvents = 4'000'000;
 constexpr size_t kMaxFaults = 6;
+constexpr size_t kMaxSpills = 256;
 constexpr size_t kMaxLeaks = 64;
 constexpr size_t kEventsPerLeak = 32;
 constexpr size_t kMaxChores = 64;
@@ -48,7 +51,7 @@ class Scenario {
         options_(with_snapshots(choose_cluster(), seed)),
         cluster_(seed, options_, shape_.program) {}
 
-  Verdict run();
+  Verdict run(const Announce& announce);
 
  private:
   size_t below(size_t bound) { return random_() % bound; }
@@ -57,6 +60,9 @@ class Scenario {
     return choices.begin()[below(choices.size())];
   }
 
+  [[nodiscard]] bool has_rollbacks() const {
+    return faults_ == Faults::kRollbacks || faults_ == Faults::kRollbacksAndAny;
+  }
   ClusterOptions choose_cluster();
   ClusterOptions with_snapshots(ClusterOptions options, uint64_t seed) const;
   // Returns whether the job has been answered, or has gone wrong.
@@ -67,6 +73,8 @@ class Scenario {
   void inject_fault();
   void kill_one();
   void roll_back();
+  void lose_spills();
+  void spill(size_t node, size_t keeper, const std::function<machine::BalingPlan()>& plan);
   void lose_root();
   std::string_view harm(size_t victim, size_t other);
   void collect_early(size_t victim, uint32_t one_in);
@@ -122,8 +130,8 @@ ClusterOptions Scenario::choose_cluster() {
 ClusterOptions Scenario::with_snapshots(ClusterOptions options, uint64_t seed) const {
   std::mt19937_64 random(seed * 3 + 1);
   node::SnapshotSettings& settings = options.settings.snapshots;
-  const int slices = (faults_ >= Faults::kRollbacks ? 1 : 16) << random() % 6;
-  settings.interval = options.slice.value_or(0s) * slices * shape_.length;
+  const int slices = (has_rollbacks() ? 1 : 16) << random() % 6;
+  settings.interval = shape_.has_snapshots ? options.slice.value_or(0s) * slices * shape_.length : 24h;
   options.settings.disk_bytes = seed % 3 == 0 ? 0 : size_t{1} << (14 + seed % 11);
   if (random() % 2 == 0) return options;
   settings.vault = vault_.options();
@@ -133,13 +141,14 @@ ClusterOptions Scenario::with_snapshots(ClusterOptions options, uint64_t seed) c
   return options;
 }
 
-Verdict Scenario::run() {
+Verdict Scenario::run(const Announce& announce) {
   use_up_interrupt();
   net::SimNetwork& network = cluster_.network();
   verdict_.story =
       fmt::format("{} on {} nodes, evaluators [{}], nursery {}, packets {}, slice {} us:", shape_.name,
                   options_.nodes, fmt::join(options_.evaluators, " "), options_.settings.nursery_bytes,
                   options_.settings.packet_bytes, options_.slice.value_or(0s) / 1us);
+  if (announce) announce(verdict_.story);
   if (below(8) == 0) cluster_.node(below(options_.nodes))->spoil_blocks();
   if (below(3) == 0) {
     for (size_t node = 0; node < options_.nodes; ++node)
@@ -149,15 +158,19 @@ Verdict Scenario::run() {
   const Time start = network.now();
   if (faults_ == Faults::kAny) inject_faults();
   if (faults_ == Faults::kOneKill) kill_one();
-  if (faults_ >= Faults::kRollbacks) roll_back();
+  if (has_rollbacks()) roll_back();
+  if (faults_ == Faults::kLostSpills) lose_spills();
   run_until(network.now() + one_of<Duration>({0s, 500ms, 3s, 15s}));
   heal();
 
   const bool has_ended = run_until(network.now() + kPatience);
   verdict_.time = network.now() - start;
   verdict_.stats = cluster_.status().stats();
+  verdict_.fingerprint = network.fingerprint();
   if (!observer_.disagreement().empty()) {
     verdict_.problem = observer_.disagreement();
+  } else if (verdict_.events > kMaxEvents) {
+    verdict_.problem = fmt::format("the job took over {} events", kMaxEvents);
   } else if (!has_ended) {
     verdict_.problem = fmt::format("the job never ended ({})", cluster_.standstills());
   } else if (const Answer& answer = cluster_.answer(); answer != shape_.answer) {
@@ -215,6 +228,32 @@ void Scenario::roll_back() {
     lose_root();
     if (has_others && !pass_time(20ms)) inject_fault();
   }
+}
+
+void Scenario::lose_spills() {
+  net::SimNetwork& network = cluster_.network();
+  const Time start = network.now();
+  const Duration gap = options_.slice.value_or(0s) * one_of({2, 6, 20}) * shape_.length;
+  const auto pass_time = [&] { return run_until(network.now() + Duration(below(gap.count()))); };
+  for (size_t spills = 0; spills < kMaxSpills && verdict_.faults < kMaxFaults && !pass_time(); ++spills) {
+    const size_t node = below(cluster_.size());
+    const size_t keeper = (node + 1 + below(cluster_.size() - 1)) % cluster_.size();
+    if (cluster_.heaps(node).empty() || cluster_.heaps(keeper).empty()) continue;
+    spill(node, keeper, [&] { return machine::BalingPlan{size_t{1024} << below(7), SIZE_MAX}; });
+    if (pass_time()) return;
+    ++verdict_.faults;
+    verdict_.story += fmt::format(" at {} us {} loses {};", (network.now() - start) / 1us, node, keeper);
+    for (const SimWorker* worker : cluster_.node(node)->workers()) worker->damage_disk();
+    network.suspect(cluster_.address(keeper), cluster_.address(node));
+  }
+}
+
+void Scenario::spill(size_t node, size_t keeper, const std::function<machine::BalingPlan()>& plan) {
+  graph::GlobalHeap& heap = *cluster_.heaps(node).front();
+  const net::Peer peer = cluster_.network().transport(cluster_.address(keeper)).self();
+  heap.bale(plan);
+  heap.deposit({&peer, 1});
+  cluster_.network().transport(cluster_.address(node)).wake();
 }
 
 // The next run may have fewer nodes, or more.
@@ -330,7 +369,7 @@ bool Scenario::on_event() {
   if (is_interrupted_ && below(kEventsPerInterrupt) == 0)
     machine::Machine::interrupt(below(2) * below(kMaxEvaluators));
   if (faults_ == Faults::kRollbacks) look_for_dead_hosts();
-  return observer_.on_event();
+  return ++verdict_.events <= kMaxEvents && observer_.on_event();
 }
 
 // A root may choose a node whose death it has yet to hear of, or one whose link to the last root at that
@@ -356,16 +395,14 @@ void Scenario::look_for_dead_hosts() {
 // What larger heaps would call for. None is a fault, so none may cause a repair.
 void Scenario::do_chore(size_t node, size_t other) {
   if (cluster_.heaps(node).empty() || cluster_.heaps(other).empty() || paused_.contains(node)) return;
-  graph::GlobalHeap& heap = *cluster_.heaps(node).front();
-  const net::Peer peer = cluster_.network().transport(cluster_.address(other)).self();
   --chores_left_;
   switch (below(3)) {
     case 0:
-      return heap.begin_census();
+      return cluster_.heaps(node).front()->begin_census();
     case 1:
-      heap.bale([&] { return machine::BalingPlan{size_t{128} << below(8), size_t{1} << (11 + below(10))}; });
-      heap.deposit({&peer, 1});
-      return cluster_.network().transport(cluster_.address(node)).wake();
+      return spill(node, other, [&] {
+        return machine::BalingPlan{size_t{128} << below(8), size_t{1} << (11 + below(10))};
+      });
     default:
       return shed(node);
   }
@@ -409,14 +446,14 @@ std::string Scenario::check_counters() const {
 
 }  // namespace
 
-Verdict run_scenario(uint64_t seed, const Shape& shape, Faults faults) {
+Verdict run_scenario(uint64_t seed, const Shape& shape, Faults faults, const Announce& announce) {
   if (faults == Faults::kMixed) {
     constexpr std::array kMixture{Faults::kNone, Faults::kOneKill, Faults::kAny, Faults::kAny, Faults::kAny};
     faults = kMixture.at(std::mt19937_64(~seed)() % kMixture.size());
   }
-  if (faults != Faults::kOneKill) return Scenario(seed, shape, faults).run();
-  Verdict clean = Scenario(seed, shape, Faults::kNone).run();
-  return clean.problem.empty() ? Scenario(seed, shape, faults, clean.time).run() : clean;
+  if (faults != Faults::kOneKill) return Scenario(seed, shape, faults).run(announce);
+  Verdict clean = Scenario(seed, shape, Faults::kNone).run(announce);
+  return clean.problem.empty() ? Scenario(seed, shape, faults, clean.time).run(announce) : clean;
 }
 
 }  // namespace lazuli::simulation

@@ -142,6 +142,12 @@ constexpr std::array kRegions{
     Line{"regions", "appends-knot 400", 4},
 };
 
+constexpr std::array kLosses{
+    Line{"losses", "rows 8", 4},
+    Line{"losses", "kinds 8", 4},
+    Line{"losses", "roses 8", 4},
+};
+
 constexpr std::array kMemos{
     Line{"memos", "words 40", 8},    Line{"memos", "dense 9", 8},      Line{"memos", "forms 40", 4},
     Line{"memos", "constant 30", 4}, Line{"memos", "hot 12", 8},       Line{"memos", "ladder 12", 8},
@@ -179,6 +185,7 @@ std::span<const Line> lines_for(std::string_view text) {
   if (text.starts_with("streams")) return kStreams;
   if (text.starts_with("charts")) return kCharts;
   if (text.starts_with("memos")) return kMemos;
+  if (text.starts_with("losses")) return kLosses;
   if (text.starts_with("regions")) return kRegions;
   if (text.starts_with("tables")) return kTables;
   return text.starts_with("idioms") ? std::span<const Line>(kIdioms) : kLines;
@@ -187,8 +194,7 @@ std::span<const Line> lines_for(std::string_view text) {
 std::filesystem::path main_file(std::string_view folder) {
   const std::filesystem::path source(LAZULI_SOURCE_DIR);
   if (folder == "tangle") return source / "tests/promises/Tangle.hs";
-  const bool is_here = folder == "shapes" || folder == "state" || folder == "idioms" || folder == "tables" ||
-                       folder == "regions" || folder == "memos" || folder == "streams" || folder == "charts";
+  const bool is_here = std::filesystem::is_directory(source / "tests/simulation" / folder);
   return source / (is_here ? "tests/simulation" : "bench/workloads") / folder / "Main.hs";
 }
 

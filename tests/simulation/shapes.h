@@ -17,6 +17,7 @@ struct Shape {
   int length = 1;             // Roughly how many times as long as a small shape it runs.
   size_t memory_bytes = 0;    // The limit of each node.
   bool keeps_recipes = true;  // They fit in that.
+  bool has_snapshots = true;
 };
 
 // Those whose names contain `text`, and the idioms or the tables only if it begins with that word. Throws

@@ -1,5 +1,7 @@
 // Runs seeded scenarios (scenario.h), each batch in a child process, so that a crash or a hang names its
 // seed.
+#include <absl/debugging/symbolize.h>
+#include <execinfo.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
@@ -9,6 +11,8 @@
 
 #include <CLI/CLI.hpp>
 #include <atomic>
+#include <csignal>
+#include <ctime>
 #include <map>
 #include <thread>
 
@@ -39,8 +43,18 @@ struct Options {
   Faults faults = Faults::kMixed;
   policy::Temper temper = policy::Temper::kReasoned;
   size_t workers = std::min<size_t>(std::thread::hardware_concurrency(), 8);
+  bool has_snapshots = true;
   bool is_verbose = false;
   bool stops_early = false;
+};
+
+// One worker's, which the first process reads once that has ended.
+struct Desk {
+  uint64_t seed = 0;
+  std::array<char, 256> setup{};
+  uint64_t slowest_seed = 0;
+  double slowest_seconds = 0;
+  uint64_t most_events = 0;
 };
 
 // In memory that the workers share.
@@ -48,16 +62,55 @@ struct Progress {
   std::atomic<uint64_t> next, failures, faults, repairs, restarts, stolen, kills, restarting_kills;
   std::atomic<uint64_t> copied, findings, abandoned, resumed, regions;
   std::atomic<uint64_t> rollbacks, shards_lent, mail_missed, spares;
-  std::array<std::atomic<uint64_t>, kMaxWorkers> current_seeds;
+  std::array<Desk, kMaxWorkers> desks;
 };
 
+// The signal is then raised again, and ends the process.
+void print_stack(int signal) {
+  const auto say = [](std::string_view text) {
+    std::ignore = write(STDOUT_FILENO, text.data(), text.size());
+  };
+  say("a seed has passed its limit on processor time, in:\n");
+  std::array<void*, 24> frames{};
+  for (void* frame : std::span(frames).first(backtrace(frames.data(), frames.size()))) {
+    std::array<char, 200> name{};
+    say("    ");
+    say(absl::Symbolize(frame, name.data(), name.size()) ? name.data() : "?");
+    say("\n");
+  }
+  std::ignore = raise(signal);
+}
+
+// The first backtrace loads a library. A task's own stack may be too small for one.
+void print_stack_at_limit() {
+  void* frame = nullptr;
+  backtrace(&frame, 1);
+  static std::array<char, size_t{256} << 10> room;
+  const stack_t stack{.ss_sp = room.data(), .ss_size = room.size()};
+  struct sigaction action{};
+  action.sa_handler = print_stack;
+  action.sa_flags = static_cast<int>(SA_ONSTACK | SA_RESETHAND);
+  LAZULI_CHECK(sigaltstack(&stack, nullptr) == 0 && sigaction(SIGPROF, &action, nullptr) == 0);
+}
+
 void work(const Options& options, const std::vector<Shape>& shapes, Progress& progress, size_t worker) {
+  Desk& desk = progress.desks.at(worker);
+  const auto announce = [&](std::string_view setup) {
+    desk.setup.at(setup.copy(desk.setup.data(), desk.setup.size() - 1)) = '\0';
+  };
   for (uint64_t index = 0;
        (index = progress.next++) < options.seeds && !(options.stops_early && progress.failures > 0);) {
-    const uint64_t seed = progress.current_seeds.at(worker) = options.first + index;
+    const uint64_t seed = desk.seed = options.first + index;
+    const std::clock_t start = std::clock();
     setitimer(ITIMER_PROF, &kProcessorTimePerSeed, nullptr);
     const policy::ScopedTemper temper(options.temper, seed);
-    const Verdict verdict = run_scenario(seed, shapes[seed % shapes.size()], options.faults);
+    const Verdict verdict = run_scenario(seed, shapes[seed % shapes.size()], options.faults, announce);
+    if (const double took = static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
+        took > desk.slowest_seconds) {
+      desk.slowest_seconds = took;
+      desk.slowest_seed = seed;
+    }
+    desk.most_events = std::max(desk.most_events, verdict.events);
     const store::Stats& stats = verdict.stats;
     progress.failures += verdict.problem.empty() ? 0 : 1;
     progress.faults += verdict.faults;
@@ -79,17 +132,21 @@ void work(const Options& options, const std::vector<Shape>& shapes, Progress& pr
     progress.regions += count("regions");
     progress.resumed += count("resumed_copies");
     if (verdict.problem.empty() && !options.is_verbose) continue;
-    fmt::print("seed {}: {} after {:.3f} s, {} stolen, {} repairs, {} restarts. {}\n", seed,
-               verdict.problem.empty() ? "right" : verdict.problem, seconds(verdict.time),
-               stats.sparks_stolen(), stats.repairs(), stats.restarts(), verdict.story);
+    fmt::print(
+        "seed {}: {} after {:.3f} s, {} stolen, {} repairs, {} restarts, {} events, trace {:016x}. {}\n",
+        seed, verdict.problem.empty() ? "right" : verdict.problem, seconds(verdict.time),
+        stats.sparks_stolen(), stats.repairs(), stats.restarts(), verdict.events, verdict.fingerprint,
+        verdict.story);
   }
 }
 
 int run(const Options& options) {
-  const std::vector<Shape> shapes = compile_shapes(options.shapes);
+  std::vector<Shape> shapes = compile_shapes(options.shapes);
+  for (Shape& shape : shapes) shape.has_snapshots = options.has_snapshots;
   void* shared = mmap(nullptr, sizeof(Progress), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   LAZULI_CHECK(shared != MAP_FAILED);
   Progress& progress = *new (shared) Progress{};
+  print_stack_at_limit();
 
   std::map<pid_t, size_t> workers;
   const auto start = [&](size_t worker) {
@@ -107,8 +164,8 @@ int run(const Options& options) {
     int status = 0;
     const size_t worker = workers.extract(wait(&status)).mapped();
     if (status == 0) continue;
-    fmt::print("seed {}: the process ended with status {}\n", progress.current_seeds.at(worker).load(),
-               status);
+    fmt::print("seed {}: the process ended with status {}. {}\n", progress.desks.at(worker).seed, status,
+               progress.desks.at(worker).setup.data());
     ++progress.failures;
     start(worker);
   }
@@ -121,6 +178,10 @@ int run(const Options& options) {
   fmt::print("{} regions sealed\n", progress.regions.load());
   fmt::print("{} shards lent, {} missed their mail, {} spares recalled\n", progress.shards_lent.load(),
              progress.mail_missed.load(), progress.spares.load());
+  const Desk& slowest = *std::ranges::max_element(progress.desks, {}, &Desk::slowest_seconds);
+  fmt::print("the slowest was seed {}, with {:.1f} s of processor time. None had over {} events\n",
+             slowest.slowest_seed, slowest.slowest_seconds,
+             std::ranges::max_element(progress.desks, {}, &Desk::most_events)->most_events);
   const bool has_few_restarts =
       progress.restarting_kills <= kSpareRestarts + progress.kills / kKillsPerRestart;
   fmt::print("{} of {} single kills restarted the job{}\n", progress.restarting_kills.load(),
@@ -132,6 +193,7 @@ int run(const Options& options) {
 }  // namespace lazuli::simulation
 
 int main(int argc, char** argv) {
+  absl::InitializeSymbolizer(argv[0]);
   lazuli::simulation::Options options;
   CLI::App app("Runs jobs on a simulated cluster with seeded faults.");
   app.add_option("--first", options.first, "The first seed");
@@ -140,10 +202,13 @@ int main(int argc, char** argv) {
       "--shapes", options.shapes,
       "Only the programs whose folder and arguments contain this text. 'idioms' are left out unless named");
   using lazuli::simulation::Faults;
-  const std::map<std::string, Faults> kinds{
-      {"mixed", Faults::kMixed},         {"any", Faults::kAny},
-      {"none", Faults::kNone},           {"one-kill", Faults::kOneKill},
-      {"rollbacks", Faults::kRollbacks}, {"rollbacks-and-any", Faults::kRollbacksAndAny}};
+  const std::map<std::string, Faults> kinds{{"mixed", Faults::kMixed},
+                                            {"any", Faults::kAny},
+                                            {"none", Faults::kNone},
+                                            {"one-kill", Faults::kOneKill},
+                                            {"rollbacks", Faults::kRollbacks},
+                                            {"rollbacks-and-any", Faults::kRollbacksAndAny},
+                                            {"lost-spills", Faults::kLostSpills}};
   app.add_option("--faults", options.faults, "Which faults to inject")
       ->transform(CLI::CheckedTransformer(kinds));
   using lazuli::policy::Temper;
@@ -152,6 +217,8 @@ int main(int argc, char** argv) {
       ->transform(CLI::CheckedTransformer(tempers));
   app.add_option("--workers", options.workers, "Processes")
       ->check(CLI::Range(size_t{1}, lazuli::simulation::kMaxWorkers));
+  app.add_flag("!--no-snapshots", options.has_snapshots,
+               "Take none. Their sizes vary by a few bytes between runs");
   app.add_flag("--stop", options.stops_early, "Start no seed after a failure");
   app.add_flag("--verbose", options.is_verbose, "Describe every run");
   CLI11_PARSE(app, argc, argv);
