@@ -1,6 +1,7 @@
 // lazuli eval
 #include <algorithm>
 #include <fstream>
+#include <set>
 
 #include "base/descriptor.h"
 #include "cli/commands.h"
@@ -11,6 +12,7 @@
 #include "code/loader.h"
 #include "machine/standalone.h"
 #include "store/client.h"
+#include "store/library_names.h"
 
 namespace lazuli::cli {
 namespace {
@@ -35,7 +37,15 @@ code::CompileResult compile(const store::Program& program, const EvalOptions& op
   return code::compile(request);
 }
 
-// The cluster is asked only for pins, or if the files here are not enough, so eval works while it is down.
+bool may_mean_pushed_modules(const store::Program& program) {
+  std::set<std::string> names;
+  for (const store::Source& source : program.sources())
+    names.insert(source.imports().begin(), source.imports().end());
+  for (const store::Source& source : program.sources()) names.erase(source.module());
+  return !std::ranges::all_of(names, store::was_always_in_library);
+}
+
+// The cluster is needed only for pins, or if the files here are not enough, so eval works while it is down.
 code::Executable build(const EvalOptions& options) {
   const store::Program local = options.program.gather();
   const store::Versions pins = options.program.versions();
@@ -48,6 +58,15 @@ code::Executable build(const EvalOptions& options) {
       result = compile(resolved(), options);
     } catch (const Error& error) {
       result.error += fmt::format("\nPushed modules could not be looked up: {}", error.what());
+    }
+  } else if (result.ok() && pins.empty() && options.cluster.given() && may_mean_pushed_modules(local)) {
+    try {
+      resolved();
+    } catch (const Error& error) {
+      const auto* refusal = dynamic_cast<const store::StoreError*>(&error);
+      if (refusal != nullptr && refusal->exit_code() == kFailed) throw;
+      tell("Imports are taken from the library, since pushed modules could not be looked up: {}\n",
+           error.what());
     }
   }
   if (result.ok()) return std::move(result.executable);

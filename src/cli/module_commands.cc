@@ -6,6 +6,7 @@
 #include "cli/sources.h"
 #include "cli/streams.h"
 #include "store/client.h"
+#include "store/library_names.h"
 
 namespace lazuli::cli {
 namespace {
@@ -17,6 +18,7 @@ struct ModuleOptions {
   std::vector<std::string> extensions;
   std::string module;
   bool json = false;
+  bool retires = false;
 };
 
 void push(const ModuleOptions& options) {
@@ -31,7 +33,17 @@ void push(const ModuleOptions& options) {
     print(fmt::format("{}={}\n", pushed.module(), pushed.version()));
 }
 
+void retire(const ModuleOptions& options) {
+  const net::ClusterConfig config = options.cluster.load();
+  store::Client client(config);
+  store::Program last;
+  *last.add_sources() = store::retirement_of(options.module);
+  const std::vector<store::ModuleVersion> versions = client.modules(options.module);
+  client.push(last, config.credential.identity.is_member() && !versions.empty() ? versions[0].owner() : "");
+}
+
 void list(const ModuleOptions& options) {
+  if (options.retires) return retire(options);
   Table rows{{"MODULE", "VERSION", "OWNER", "PUSHED", "SHA-256"}};
   Json json = Json::array();
   for (const store::ModuleVersion& found : store::Client(options.cluster.load()).modules(options.module)) {
@@ -65,7 +77,12 @@ void add_module_commands(CLI::App& app) {
 
   const Command<ModuleOptions> listing(app, "modules", "List the pushed modules, or every version of one",
                                        "  lazuli modules\n  lazuli modules Graphs", list);
-  listing.parser.add_option("MODULE", listing.options->module, "List this module's versions");
+  CLI::Option* module =
+      listing.parser.add_option("MODULE", listing.options->module, "List this module's versions");
+  listing.parser
+      .add_flag("--retire", listing.options->retires,
+                "Leave its name to the library, which has gained a module of that name")
+      ->needs(module);
   listing.parser.add_flag("--json", listing.options->json, "Print JSON");
   listing.options->cluster.add_to(listing.parser);
 }

@@ -1,15 +1,17 @@
 #include "syntax/cabal.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
-#include <map>
-#include <regex>
-#include <span>
 
 #include "base/file.h"
-#include "syntax/source.h"
+#include "syntax/cabal_conditions.h"
+#include "syntax/cabal_sections.h"
+#include "syntax/extensions.h"
+#include "syntax/ghc_options.h"
+#include "syntax/macros.h"
+#include "syntax/packages.h"
 
 namespace lazuli::syntax {
 namespace {
@@ -17,165 +19,162 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxBytes = 1 << 20;
-constexpr size_t kMaxConditionBytes = 1000;
-constexpr size_t kMaxSections = 1000;  // That are read, which ends a cycle of imports.
-
-using Words = std::vector<std::string>;
-
-Words words_of(const std::string& text) {
-  return absl::StrSplit(text, absl::ByAnyChar(" \t,\""), absl::SkipEmpty());
-}
-
-struct Line {
-  size_t indent = 0;
-  std::string text;
-};
-
-// A field or a section.
-struct Item {
-  std::string name;  // In lower case.
-  std::string rest;  // Of its first line.
-  std::span<const Line> inside;
-
-  [[nodiscard]] Words values() const {
-    std::string all = rest;
-    for (const Line& line : inside) all += " " + line.text;
-    return words_of(all);
-  }
-};
-
-std::vector<Item> items_of(std::span<const Line> lines) {
-  std::vector<Item> items;
-  for (auto line = lines.begin(); line != lines.end();) {
-    const auto end =
-        std::find_if(line + 1, lines.end(), [&](const Line& next) { return next.indent <= line->indent; });
-    const std::string& text = line->text;
-    const size_t gap = text.find_first_of(" \t:!(");
-    items.push_back({absl::AsciiStrToLower(text.substr(0, gap)),
-                     text.substr(std::min(text.find_first_not_of(" \t:", gap), text.size())),
-                     {line + 1, end}});
-    line = end;
-  }
-  return items;
-}
 
 class Reader {
  public:
-  explicit Reader(const fs::path& file) : file_(file.string()) {
-    std::string text = read_file(file, kMaxBytes);
-    if (text.size() > kMaxBytes) refuse("a file of over 1 MiB");
-    if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
-    for (const absl::string_view line :
-         absl::StrSplit(text, absl::ByAnyChar("\r\n"), absl::SkipWhitespace())) {
-      const std::string stripped(absl::StripAsciiWhitespace(line.substr(0, line.find(" -- "))));
-      if (stripped == "{" || absl::AsciiStrToLower(stripped).starts_with("library {"))
-        refuse("braces: use indentation");
-      if (!stripped.empty() && !stripped.starts_with("--")) lines_.push_back({line.find(stripped), stripped});
-    }
-  }
+  Reader(fs::path folder, CabalSections sections)
+      : folder_(std::move(folder)), sections_(std::move(sections)) {}
 
-  std::map<std::string, Words> library() && {
-    take(section("library", ""));
-    return std::move(fields_);
+  CabalLibrary read() && {
+    out_.lookup.package_folder = folder_;
+    refuse_other_builds();
+    read_packages();
+    read_folders();
+    read_options();
+    out_.exposed = modules("exposed-modules");
+    out_.hidden = modules("other-modules");
+    return std::move(out_);
   }
 
  private:
-  [[noreturn]] void refuse(std::string_view what) const { throw Error("{}: cannot read {}", file_, what); }
+  struct Word {
+    std::string text;
+    Position position;
+  };
 
-  std::span<const Line> section(std::string_view kind, const std::string& name) const {
-    for (const Item& item : items_of(lines_)) {
-      if (item.name == kind && absl::AsciiStrToLower(item.rest) == absl::AsciiStrToLower(name))
-        return item.inside;
-    }
-    throw Error("{}: there is no section `{}{}{}`", file_, kind, name.empty() ? "" : " ", name);
-  }
-
-  void take(std::span<const Line> lines) {
-    if (++sections_ > kMaxSections) refuse("so many sections");
-    bool was_taken = true;
-    for (const Item& item : items_of(lines)) {
-      if (item.name == "if") was_taken = false;
-      if (item.name == "if" || item.name == "elif" || item.name == "else") {
-        if (was_taken || (item.name != "else" && !holds(absl::AsciiStrToLower(item.rest)))) continue;
-        was_taken = true;
-        take(item.inside);
-      } else if (item.name == "import") {
-        for (const std::string& name : item.values()) take(section("common", name));
-      } else {
-        std::ranges::copy(item.values(), std::back_inserter(fields_[item.name]));
+  // Without repeats.
+  [[nodiscard]] std::vector<Word> list(std::string_view name) const {
+    std::vector<Word> words;
+    std::set<std::string> seen;
+    for (const CabalItem* field : named(sections_.library, name)) {
+      for (const std::string& word : split_words(field->text, WordRule::SpacesAndCommas, field->position)) {
+        if (seen.insert(word).second) words.push_back({word, field->position});
       }
     }
+    return words;
   }
 
-  [[nodiscard]] bool holds(std::string condition) const {
-    if (condition.size() > kMaxConditionBytes) refuse("so long a condition");
-    std::erase_if(condition, absl::ascii_isspace);
-    for (const std::string_view op : {"||", "&&"}) {
-      int depth = 0;
-      for (size_t at = 0; at < condition.size(); ++at) {
-        depth += static_cast<int>(condition[at] == '(') - static_cast<int>(condition[at] == ')');
-        if (depth > 0 || condition.compare(at, op.size(), op) != 0) continue;
-        const bool left = holds(condition.substr(0, at));
-        return left == (op == "||") ? left : holds(condition.substr(at + op.size()));
+  void refuse_other_builds() const {
+    for (const CabalItem* field : named(sections_.package, "build-type")) {
+      if (!absl::EqualsIgnoreCase(field->text, "Simple"))
+        unsupported(field->position, "a package that its own scripts build; if it needs none, write Simple");
+    }
+    for (const CabalItem* field : sections_.library) {
+      if (field->name == "buildable" && !truth_of(*field))
+        fail(field->position, "Cabal would not build this library");
+      if ((field->name == "mixins" || field->name == "signatures") && !field->text.empty())
+        unsupported(field->position, fmt::format("the field `{}`", field->name));
+    }
+    for (const Word& word : list("reexported-modules")) {
+      if (word.text == "as") unsupported(word.position, "a module that is exported under another name");
+    }
+  }
+
+  [[nodiscard]] std::string of_package(std::string_view name, const auto& is_valid) const {
+    const CabalFields fields = named(sections_.package, name);
+    if (fields.empty()) throw Error("the Cabal file in {} has no field `{}`", folder_.string(), name);
+    if (!is_valid(fields.back()->text)) fail(fields.back()->position, "this is not a package's {}", name);
+    return fields.back()->text;
+  }
+
+  void read_packages() {
+    out_.package = of_package("name", is_package_name);
+    const std::string version =
+        of_package("version", [](const std::string& text) { return !parse_version(text).empty(); });
+    for (const CabalItem* field : named(sections_.library, "build-depends")) {
+      for (const auto& [name, is_met] : dependencies_of(*field)) {
+        if (name == out_.package || std::ranges::count(sections_.inner_libraries, name) > 0)
+          unsupported(field->position, "a library that needs another library of its own package");
+        out_.lookup.packages[name] = library_version(name);
       }
     }
-    return condition.starts_with('!') ? !holds(condition.substr(1)) : passes(condition);
+    out_.lookup.packages[out_.package] = version;
+    out_.lookup.macros = cabal_macros(out_.package, version);
   }
 
-  [[nodiscard]] bool passes(const std::string& test) const {
-    std::smatch parts;
-    const auto is = [&](const char* pattern) { return std::regex_match(test, parts, std::regex(pattern)); };
-    if (is(R"(true|impl\(ghc\)|os\(linux\)|arch\(x86_64\))")) return true;
-    if (is(R"((?:\(|impl\(ghc\b)(.*)\))")) return holds(parts[1]);
-    if (is(R"(false|(impl|os|arch)\(.*\))")) return false;
-    if (is(R"(flag\((.*)\))")) {
-      return std::ranges::none_of(items_of(section("flag", parts[1])), [](const Item& item) {
-        return item.name == "default" && std::ranges::any_of(item.values(), [](const std::string& value) {
-                 return absl::AsciiStrToLower(value) == "false";
-               });
-      });
+  [[nodiscard]] fs::path inner_folder(const std::string& name, Position position) const {
+    fs::path folder = (folder_ / name).lexically_normal();
+    const fs::path way = fs::relative(fs::absolute(folder), folder_);
+    if (way.empty() || *way.begin() == "..") fail(position, "the folder {} is outside the package", name);
+    return folder;
+  }
+
+  void read_folders() {
+    std::vector<fs::path>& folders = out_.lookup.folders;
+    for (const CabalItem* field : sections_.library) {
+      if (field->name != "hs-source-dirs" && field->name != "hs-source-dir") continue;
+      for (const std::string& name : split_words(field->text, WordRule::SpacesAndCommas, field->position))
+        folders.push_back(inner_folder(name, field->position));
     }
-    if (!is(R"(([<>=]=?)(\d{1,9}(?:\.\d{1,9})*)(\.\*)?)")) refuse(fmt::format("the condition `{}`", test));
-    std::vector<int> ours = {9, 0, 2};
-    std::vector<int> named;
-    for (const std::string& number : Words(absl::StrSplit(parts.str(2), '.')))
-      named.push_back(std::stoi(number));
-    if (parts[3].matched) ours.resize(named.size());
-    return parts.str(1).find(ours == named ? '=' : ours < named ? '<' : '>') != std::string::npos;
+    if (folders.empty()) folders.push_back(folder_);
   }
 
-  std::string file_;
-  std::vector<Line> lines_;
-  std::map<std::string, Words> fields_;
-  size_t sections_ = 0;
+  void read_options() {
+    GhcOptions options{.macros = out_.lookup.macros};
+    for (const Word& word : list("default-language")) {
+      if (word.text != "Haskell98" && word.text != "Haskell2010")
+        unsupported(word.position, "the language " + word.text);
+    }
+    for (const char* name : {"extensions", "default-extensions"}) {
+      for (const Word& word : list(name)) {
+        Extensions().enable(word.text, word.position);
+        options.extensions.push_back(word.text);
+      }
+    }
+    for (const CabalItem* field : named(sections_.library, "cpp-options")) {
+      for (const std::string& option : split_words(field->text, WordRule::Spaces, field->position))
+        options.add_for_preprocessor(option, field->position);
+    }
+    for (const Word& word : list("include-dirs")) options.include_folders.push_back(word.text);
+    for (const CabalItem* field : named(sections_.library, "ghc-options"))
+      options.add(split_words(field->text, WordRule::Spaces, field->position), field->position);
+    out_.lookup.extensions = std::move(options.extensions);
+    out_.lookup.macros = std::move(options.macros);
+    out_.lookup.include_folders = std::move(options.include_folders);
+  }
+
+  // Cabal gives GHC the module's name, which GHC first tries as a file's.
+  void refuse_stray_file(const std::string& module, const fs::path& file, Position position) const {
+    for (const char* ending : {".hs", ".lhs"}) {
+      const fs::path stray = folder_ / (module + ending);
+      if (!fs::exists(stray)) continue;
+      if (fs::equivalent(stray, file)) return;
+      fail(position, "this means {}, but GHC would take {} for it: remove one", file.string(),
+           stray.string());
+    }
+  }
+
+  [[nodiscard]] std::vector<std::string> modules(std::string_view field) const {
+    std::vector<std::string> names;
+    for (const auto& [name, position] : list(field)) {
+      if (!is_module_name(name)) fail(position, "`{}` is not a module's name", name);
+      // Cabal takes such a file before any plain one.
+      if (const auto file =
+              find_module(out_.lookup.folders, name, {".gc", ".chs", ".hsc", ".x", ".y", ".ly", ".cpphs"}))
+        unsupported(position, fmt::format("a module that a tool makes from {}", file->string()));
+      if (const auto file = find_module(out_.lookup.folders, name)) {
+        refuse_stray_file(name, *file, position);
+        names.push_back(name);
+      } else if (name != "Paths_" + absl::StrReplaceAll(out_.package, {{"-", "_"}})) {
+        fail(position, "the package has no file for the module {}", name);
+      }
+    }
+    return names;
+  }
+
+  fs::path folder_;
+  CabalSections sections_;
+  CabalLibrary out_;
 };
 
 }  // namespace
 
 CabalLibrary read_cabal_file(const fs::path& file) {
-  std::map<std::string, Words> fields = Reader(file).library();
-  const auto both = [&](const char* first, const char* second) {
-    Words all = fields[first];
-    std::ranges::copy(fields[second], std::back_inserter(all));
-    return all;
-  };
-  if (!fields["cpp-options"].empty())
-    throw Error("{}: `cpp-options` is not supported: put `#define` in the modules", file.string());
-  if (fields["hs-source-dirs"].empty()) fields["hs-source-dirs"] = {"."};
-  CabalLibrary library{both("exposed-modules", "other-modules"),
-                       {.extensions = both("default-extensions", "extensions")}};
-  for (const std::string& option : fields["ghc-options"]) {
-    if (option.starts_with("-X")) library.lookup.extensions.push_back(option.substr(2));
-  }
-  // Cabal writes these itself.
-  std::erase_if(library.modules, [](const std::string& name) { return name.starts_with("Paths_"); });
-  for (const std::string& name : both("hs-source-dirs", "include-dirs")) {
-    const fs::path& folder =
-        library.lookup.folders.emplace_back((file.parent_path() / name).lexically_normal());
-    if (*fs::relative(folder, file.parent_path()).begin() == "..")
-      throw Error("{}: the folder {} is outside the package", file.string(), name);
-  }
-  return library;
+  const std::string text = read_file(file, kMaxBytes);
+  if (text.size() > kMaxBytes) throw Error("{}: cannot read a file of over 1 MiB", file.string());
+  const SourceFile source(file.string(), text, SourceFile::Origin::User);
+  const std::vector<CabalItem> items = read_cabal_items(source);
+  return Reader(file.has_parent_path() ? file.parent_path() : ".", select_fields(items, source)).read();
 }
 
 }  // namespace lazuli::syntax

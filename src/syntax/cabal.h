@@ -10,11 +10,14 @@
 namespace lazuli::syntax {
 
 struct CabalLibrary {
-  std::vector<std::string> modules;  // Exposed or not.
+  std::string package;
+  std::vector<std::string> exposed;
+  std::vector<std::string> hidden;
   Lookup lookup;
 };
 
-// Conditions are decided as for GHC 9.0.2 on Linux, with each flag at its default. Throws Error.
+// What Cabal 3.4 would build with GHC 9.0.2 on Linux. Each module has a file. Throws Error, with the line,
+// for all that would make Cabal build anything else.
 CabalLibrary read_cabal_file(const std::filesystem::path& file);
 
 }  // namespace lazuli::syntax

@@ -65,4 +65,9 @@ CharClass classify(char32_t code) {
   }
 }
 
+std::string_view without_leading_space(std::string_view text) {
+  while (classify(decode_utf8(text).code) == CharClass::Space) text.remove_prefix(decode_utf8(text).size);
+  return text;
+}
+
 }  // namespace lazuli::syntax

@@ -29,6 +29,7 @@ enum class CharClass : uint8_t {
 
 CharClass classify(char32_t code);
 inline bool continues_name(CharClass kind) { return kind <= CharClass::Trailing; }
+std::string_view without_leading_space(std::string_view text);
 inline bool is_control(char32_t code) { return code < 0x20 || (code >= 0x7f && code < 0xa0); }
 
 }  // namespace lazuli::syntax

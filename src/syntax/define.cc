@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
+#include "syntax/packages.h"
 
 namespace lazuli::syntax {
 
@@ -208,9 +209,10 @@ void define_top_level(Module& module, Arena& arena) {
   for (const PrimitiveDecl& decl : module.primitives) definer.primitive(decl);
   attach_properties(definer, module.values);
   module.entities = definer.take();
+  const Name qualifier = arena.intern(without_package(module.name.text()));
   for (Entity* entity : module.entities) {
     module.scope.add({.name = entity->name}, entity);
-    module.scope.add({module.name, entity->name}, entity);
+    module.scope.add({qualifier, entity->name}, entity);
   }
 }
 

@@ -69,7 +69,6 @@ constexpr auto kWithoutEffect = std::to_array<std::string_view>({"Haskell2010",
                                                                  "PatternGuards",
                                                                  "EmptyDataDecls",
                                                                  "DoAndIfThenElse",
-                                                                 "ImplicitPrelude",
                                                                  "MultiParamTypeClasses",
                                                                  "FunctionalDependencies",
                                                                  "FlexibleContexts",
@@ -104,6 +103,13 @@ void Extensions::enable(std::string_view name, Position position) {
   };
   if (const auto* found = std::ranges::find(kNames, name); found != kNames.end()) {
     turn_on(static_cast<Extension>(found - kNames.begin()));
+  }
+  // As in GHC, what an extension has implied stays on.
+  const std::string opposite =
+      name.starts_with("No") ? std::string(name.substr(2)) : fmt::format("No{}", name);
+  if (const auto* found = std::ranges::find(kNames, opposite); found != kNames.end()) {
+    bits_ &= ~bit(static_cast<Extension>(found - kNames.begin()));
+    is_known = true;
   }
   for (const auto& [cause, implied] : kImplied) {
     if (cause == name) turn_on(implied);

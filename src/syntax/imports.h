@@ -2,6 +2,8 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -34,7 +36,18 @@ struct Lookup {
   std::vector<std::filesystem::path> folders;  // Searched in order, after the main module's.
   std::set<std::string> skipped;               // Modules that are not to come from files.
   std::vector<std::string> extensions;         // For every file.
+
+  // Only a Cabal file sets the rest.
+  std::filesystem::path package_folder;
+  std::vector<std::string> include_folders;  // From the package's folder.
+  std::vector<std::string> macros;           // These two are as in Preprocessing.
+  std::map<std::string, std::string> packages;
 };
+
+std::optional<std::filesystem::path> find_module(const std::vector<std::filesystem::path>& folders,
+                                                 std::string module,
+                                                 std::initializer_list<const char*> endings = {".hs",
+                                                                                               ".lhs"});
 
 // These throw ProgramTooLarge past the limit on a program's bytes, and Error for anything else. A text that
 // they give stands by itself: it names the further extensions, and has been through the C preprocessor if it

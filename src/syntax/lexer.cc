@@ -5,9 +5,12 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 
 #include "syntax/characters.h"
+#include "syntax/ghc_options.h"
 #include "syntax/literals.h"
+#include "syntax/packages.h"
 
 namespace lazuli::syntax {
 
@@ -45,9 +48,12 @@ class Lexer {
     return std::move(out_);
   }
 
-  Extensions run_to_first_token() && {
-    while (offset_ < text_.size() && out_.tokens.empty() && !out_.extensions.has(Extension::CPP)) step();
-    return out_.extensions;
+  Header run_through_header() && {
+    header_.emplace();
+    while (out_.tokens.empty() && (class_at(offset_) == CharClass::Space || rest().starts_with("{-") ||
+                                   rest().starts_with("--") || rest().starts_with("#!")))
+      step();
+    return std::move(*header_);
   }
 
  private:
@@ -175,7 +181,10 @@ class Lexer {
       in_pragma_ = false;
       emit(Kind::Reserved, "#-}", offset_ + 3);
     } else if (text == "#" && column_ == 1) {
-      fail(here(), "this needs {{-# LANGUAGE CPP #-}} at the top of the file");
+      if (!out_.extensions.has(Extension::CPP))
+        fail(here(), "this needs {{-# LANGUAGE CPP #-}} at the top of the file");
+      fail(here(), "there is no directive #{} that the C preprocessor could obey here",
+           slice(end, end_of_name(end)));
     } else if (is_reserved(text) || ((text == "!" || text == "~") && is_prefix(end))) {
       emit(Kind::Reserved, text, end);
     } else {
@@ -262,9 +271,21 @@ class Lexer {
     }
     const uint32_t comment_end = end_of_comment(offset_);
     if (out_.tokens.empty() && word == "LANGUAGE") enable_extensions(end, comment_end, "");
-    if (out_.tokens.empty() && (word == "OPTIONS_GHC" || word == "OPTIONS"))
+    const std::string_view body = slice(end, comment_end).substr(0, slice(end, comment_end).rfind("#-}"));
+    if (out_.tokens.empty() && (word == "OPTIONS_GHC" || word == "OPTIONS")) {
+      if (header_) header_->options.emplace_back(here(), body);
       enable_extensions(end, comment_end, "-X");
+    }
+    if (out_.tokens.empty() && word == "LAZULI_HIDDEN") hide_modules(body);
     skip_comment();
+  }
+
+  void hide_modules(std::string_view names) {
+    for (const std::string& name : split_words(names, WordRule::Spaces, here())) {
+      if (!is_package_name(name.substr(0, name.find(':'))) || !is_module_name(without_package(name)))
+        fail(here(), "`{}` is not the name of a hidden module", name);
+      out_.hidden_modules.emplace(without_package(name), names_.intern(name));
+    }
   }
 
   // Enables each extension that is named in this range directly after `prefix`, and not in a comment.
@@ -277,7 +298,13 @@ class Lexer {
         offset = end_of_comment(offset);
       } else if (text_.substr(offset).starts_with(prefix) && class_at(begin) == CharClass::Large) {
         offset = end_of_name(begin);
-        out_.extensions.enable(slice(begin, offset), {&file_, begin});
+        const std::string name(slice(begin, offset));
+        if (!header_) {
+          out_.extensions.enable(name, {&file_, begin});
+          continue;
+        }
+        header_->named_extensions.insert(name);
+        if (prefix.empty()) header_->options.emplace_back(here(), "-X" + name);
       } else {
         offset = std::max(offset + 1, end_of_name(offset));
       }
@@ -288,6 +315,7 @@ class Lexer {
   Names& names_;
   std::string_view text_;
   Tokens out_;
+  std::optional<Header> header_;  // If only that is wanted.
   uint32_t offset_ = 0;
   uint32_t column_ = 1;
   uint32_t last_token_end_ = 0;
@@ -297,9 +325,9 @@ class Lexer {
 
 }  // namespace
 
-Extensions leading_extensions(const SourceFile& file) {
+Header read_header(const SourceFile& file) {
   Names names;
-  return Lexer(file, names).run_to_first_token();
+  return Lexer(file, names).run_through_header();
 }
 
 Tokens lex(const SourceFile& file, Names& names) { return Lexer(file, names).run(); }

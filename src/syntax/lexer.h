@@ -4,11 +4,14 @@
 //   f !x, f ~x   a prefix `!` or `~` is reserved, and marks a pattern or a field. Otherwise it is an
 //   operator. x@p          `@` is always reserved.
 // LANGUAGE pragmas are obeyed here. INLINE and NOINLINE, and in the library SPECIALIZE, become reserved
-// tokens such as "{-# INLINE", which "#-}" ends. So does INCOHERENT after `instance`. Every other pragma is a
-// comment.
+// tokens such as "{-# INLINE", which "#-}" ends. So does INCOHERENT after `instance`. LAZULI_HIDDEN is in
+// Note [Hidden modules]. Every other pragma is a comment.
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <set>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -55,10 +58,17 @@ struct Token {
 struct Tokens {
   std::vector<Token> tokens;  // The last is End.
   Extensions extensions;
+  std::map<std::string, Name, std::less<>>
+      hidden_modules;  // Their whole names, by those that the text spells.
+};
+
+// What the pragmas before a file's first token or directive say. Nothing of it has been checked.
+struct Header {
+  std::vector<std::pair<Position, std::string>> options;  // LANGUAGE A is given as -XA.
+  std::set<std::string> named_extensions;
 };
 
 Tokens lex(const SourceFile& file, Names& names);
-// Those that the file turns on before its first token, up to CPP.
-Extensions leading_extensions(const SourceFile& file);
+Header read_header(const SourceFile& file);
 
 }  // namespace lazuli::syntax

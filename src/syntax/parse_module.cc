@@ -15,7 +15,7 @@ Module* Parser::module(Extent extent) {
                                      .position = in_.position()});
   if (in_.accept("module")) {
     module->position = in_.position();
-    module->name = module_name();
+    module->name = in_.whole_name(module_name());
     if (in_.peek().is("(")) module->export_list = item_list();
     in_.expect("where");
   }
@@ -88,12 +88,13 @@ Import Parser::import() {
   in_.expect("import");
   Import import{.is_qualified = in_.accept_word("qualified")};
   import.position = in_.position();
-  import.module_name = module_name();
+  import.alias = module_name();
+  import.module_name = in_.whole_name(import.alias);
   if (in_.peek().is_word("qualified")) {
     in_.extensions().require(Extension::ImportQualifiedPost, in_.position());
     import.is_qualified = in_.accept_word("qualified");
   }
-  import.alias = in_.accept_word("as") ? module_name() : import.module_name;
+  if (in_.accept_word("as")) import.alias = module_name();
   const bool says_hiding = in_.accept_word("hiding");
   if (says_hiding || in_.peek().is("(")) {
     import.is_hiding = says_hiding;

@@ -1,17 +1,24 @@
-// The C preprocessor, as GHC runs it. It forks, so the process must not have threads that use standard
-// streams.
+// The C preprocessor, as GHC runs it: GCC's, in its traditional mode. Thread-safe.
 #pragma once
 
 #include <filesystem>
-#include <span>
+#include <map>
 #include <string>
+#include <vector>
 
 #include "syntax/source.h"
 
 namespace lazuli::syntax {
 
-// Each line of the result has the number that it had. #include looks beside the file that has it, and then in
-// `folders`, and takes only what is inside one of those. Throws Error.
-std::string preprocess(const SourceFile& file, std::span<const std::filesystem::path> folders);
+struct Preprocessing {
+  std::vector<std::string> macros;              // Each begins with -D or -U.
+  std::map<std::string, std::string> packages;  // With their versions. To ask for an empty one is an error.
+  std::vector<std::filesystem::path> searched;  // By #include, which with quotes looks beside the file first.
+  std::vector<std::filesystem::path> allowed;   // It takes only what is inside one of these.
+};
+
+// Each line of the result has the number that it had. The result depends neither on the time nor on where the
+// folders are. Throws Error.
+std::string preprocess(const SourceFile& file, const Preprocessing& settings);
 
 }  // namespace lazuli::syntax

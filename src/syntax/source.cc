@@ -5,6 +5,7 @@
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/deep_stack.h"
 #include "base/error.h"
@@ -48,9 +49,22 @@ uint32_t append_printable(std::string& out, std::string_view text, uint32_t colu
   return column;
 }
 
+// Not a heading of Markdown, or the first line of a script.
+bool is_directive(std::string_view line) {
+  constexpr auto kNames =
+      std::to_array<std::string_view>({"if", "ifdef", "ifndef", "elif", "elifdef", "elifndef", "else",
+                                       "endif", "define", "undef", "include", "import", "error", "line"});
+  if (!line.starts_with('#')) return false;
+  line = without_leading_space(line.substr(1));
+  return std::ranges::count(
+             kNames, std::string_view(line.begin(), std::ranges::find_if_not(line, absl::ascii_isalpha))) > 0;
+}
+
 }  // namespace
 
-SourceFile::SourceFile(std::string name, std::string_view text, Origin origin)
+bool is_literate(const std::string& file_name) { return absl::EndsWithIgnoreCase(file_name, ".lhs"); }
+
+SourceFile::SourceFile(std::string name, std::string_view text, Origin origin, Directives directives)
     : name_(std::move(name)), origin_(origin) {
   if (text.size() > kMaxFileBytes) {
     fail({this, 0}, "the file has {} bytes, and the limit is {}", text.size(), kMaxFileBytes);
@@ -59,7 +73,7 @@ SourceFile::SourceFile(std::string name, std::string_view text, Origin origin)
   text_ = absl::StrReplaceAll({text.data(), text.size()}, {{"\r\n", "\n"}, {"\r", "\n"}});
   if (text_.find('\0') < 4 && !text_.starts_with("--") && !text_.starts_with("{-"))
     refuse_encoding({this, 0});
-  if (absl::EndsWithIgnoreCase(name_, ".lhs")) remove_commentary();
+  if (is_literate(name_)) remove_commentary(directives);
   for (size_t end = text_.find('\n'); end != std::string::npos; end = text_.find('\n', end + 1))
     line_ends_.push_back(end);
   for (size_t at = text_.find(kMarkerStart); at != std::string::npos; at = text_.find(kMarkerStart, at + 1)) {
@@ -82,7 +96,7 @@ size_t SourceFile::physical_line_of(uint32_t offset) const {
   return 1 + (std::ranges::lower_bound(line_ends_, offset) - line_ends_.begin());
 }
 
-void SourceFile::remove_commentary() {
+void SourceFile::remove_commentary(Directives directives) {
   std::string code;
   bool in_block = false;
   uint32_t block_offset = 0;
@@ -98,6 +112,8 @@ void SourceFile::remove_commentary() {
     } else if (line.starts_with('>')) {
       code += ' ';
       code += line.substr(1);
+    } else if (directives == Directives::Kept && is_directive(line)) {
+      code += line;
     }
     code += '\n';
     offset += line.size() + 1;

@@ -22,9 +22,11 @@ inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 class SourceFile {
  public:
   enum class Origin : uint8_t { User, Library };
+  enum class Directives : uint8_t { Commentary, Kept };  // The C preprocessor's, among bird tracks.
 
   // Throws Error if the text is too large, has a null byte, or is a malformed literate file.
-  SourceFile(std::string name, std::string_view text, Origin origin);
+  SourceFile(std::string name, std::string_view text, Origin origin,
+             Directives directives = Directives::Commentary);
 
   [[nodiscard]] const std::string& name() const { return name_; }
   // Without the folder, so that code does not depend on where it was compiled.
@@ -37,7 +39,7 @@ class SourceFile {
   [[nodiscard]] size_t physical_line_of(uint32_t offset) const;
 
  private:
-  void remove_commentary();
+  void remove_commentary(Directives directives);
 
   std::string name_;
   std::string text_;
@@ -45,6 +47,8 @@ class SourceFile {
   std::map<uint32_t, size_t> marked_lines_;  // The number of the line that begins at each offset.
   Origin origin_;
 };
+
+bool is_literate(const std::string& file_name);
 
 // A line that gives the next one this number.
 std::string line_marker(size_t number);

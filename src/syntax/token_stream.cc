@@ -53,6 +53,11 @@ std::string TokenStream::span_from(const Token& first) const {
   return fmt::format("{}:{}-{}", line, first.column, last_column);
 }
 
+Name TokenStream::whole_name(Name module) const {
+  const auto found = tokens_.hidden_modules.find(module.text());
+  return found == tokens_.hidden_modules.end() ? module : found->second;
+}
+
 const Token& TokenStream::take() {
   const Token& token = peek();
   if (token.kind == Kind::NewLine) {

@@ -29,6 +29,7 @@ class TokenStream {
   [[nodiscard]] const Token& peek_without_layout(size_t ahead) const;
   [[nodiscard]] Position position() const { return {&file_, tokens_.tokens[next_].offset}; }
   [[nodiscard]] const Extensions& extensions() const { return tokens_.extensions; }
+  [[nodiscard]] Name whole_name(Name module) const;  // See Note [Hidden modules].
 
   // From `first` to the last token that was taken, as GHC writes it: "3:5-9".
   [[nodiscard]] std::string span_from(const Token& first) const;

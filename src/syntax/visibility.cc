@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "syntax/packages.h"
 #include "syntax/unsupported.h"
 
 namespace lazuli::syntax {
@@ -73,7 +74,8 @@ std::vector<Entity*> exported_by(const ListItem& item, const Module& module) {
     return entities;
   }
   const Name alias = item.name.name;
-  if (alias != module.name && std::ranges::count(module.imports, alias, &Import::alias) == 0) {
+  if (alias.text() != without_package(module.name.text()) &&
+      std::ranges::count(module.imports, alias, &Import::alias) == 0) {
     fail(item.position, "the module `{}` is exported, but it is not imported", alias);
   }
   std::vector<Entity*> entities = scope.entities();

@@ -24,7 +24,9 @@ def test_a_pushed_module_keeps_its_extensions(cluster, program):
     assert cluster.ok("run", "--time-limit=60", program("import Cased\nmain = print (f 0)\n")) == "4\n"
 
 
-CABAL = """\ufeffname: shapes
+CABAL = """\ufeffcabal-version: 2.2
+name: shapes
+version: 1
 flag fast
   default: False
 common shared
@@ -77,9 +79,10 @@ def test_a_folder_with_one_bad_module_publishes_none(cluster, program):
 @pytest.mark.parametrize("text, message", [
     ("executable x\n", "no section `library`"), ("library\n exposed-modules: A\n", "no file for the module A"),
     ("library\n hs-source-dirs: ..\n", "outside the package"), ("library\n if what\n  x: y\n", "condition `what`"),
-    ("common a\n import: a\nlibrary\n import: a\n", "so many sections"),
+    ("common a\n import: a\nlibrary\n import: a\n", "no section `common a` before this one"),
 ], ids=["program", "missing", "outside", "condition", "cycle"])
 def test_a_bad_cabal_file_is_refused(cluster, program, text, message):
+    text = "cabal-version: 2.2\nname: bad\nversion: 1\n" + text
     assert message in cluster.fails(1, "push", program(text, "bad/bad.cabal").parent)
 
 
@@ -101,7 +104,7 @@ def test_only_the_programs_own_files_are_included(lazuli, program):
 
 @pytest.mark.parametrize("text, message", [
     ("\n#error too old\n", "Main.hs:2: error: too old"), ("#if 1\n", "#if"), ("#iff\n", "no directive #iff"),
-    ('#include "Main.hs"\n', "too often"), ("/*\n", "no */"),
+    ('#include "Main.hs"\n', "nested depth"), ("/*\n", "unterminated comment"),
     ("".join(f"#define A{i} A{i + 1} A{i + 1}\n" for i in range(40)) + "A0\n", "error"),
 ], ids=["error", "open", "unknown", "cycle", "comment", "growth"])
 def test_a_wrong_directive_is_reported(lazuli, program, text, message):

@@ -3,12 +3,24 @@
 #include <algorithm>
 #include <set>
 
+#include "store/library_names.h"
+
 namespace lazuli::store {
 namespace {
 
 std::string describe(const Source& source) {
   if (source.version() == 0) return fmt::format("the library's {}", source.module());
   return fmt::format("{}={}", source.module(), source.version());
+}
+
+bool came_with(const ModuleRecord& module, const std::string& name) {
+  return std::ranges::count(module.package_modules(), name) > 0;
+}
+
+// A pushed module of that name, when it was pushed itself.
+bool may_have_imported(const ModuleRecord& module, const std::string& name) {
+  return !module.has_imports() ||
+         std::ranges::count(module.imports().versions(), name, &ModuleVersion::module) > 0;
 }
 
 Hash package_suffix(uint64_t version) { return Hash::of(fmt::format("{}:package", version)); }
@@ -143,6 +155,70 @@ ModuleService::Demands ModuleService::demands_of(const Pins& pins) {
   return demands;
 }
 
+// See library_names.h. Such modules can no longer be pushed, so having caught up once is enough to know of
+// them. Without certainty a replica still has all that one peer holds, and a program that needs no pushed
+// module runs.
+Task<> ModuleService::refuse_names_with_two_meanings(const Program& program, int own_sources,
+                                                     const Demands& demands) {
+  std::set<std::string> settled;
+  for (const Source& source : program.sources()) settled.insert(source.module());
+  bool caught_up = false;
+  for (int i = 0; i < program.sources_size(); ++i) {
+    const Source& importer = program.sources(i);
+    for (const std::string& name : importer.imports()) {
+      if (settled.contains(name) || demands.contains(name) || !compiler_.in_library(name) ||
+          was_always_in_library(name))
+        continue;
+      const uint64_t life = ledger_.life();
+      if (!caught_up && (caught_up_life_ != life || !versions_of(name).empty())) {
+        caught_up = true;
+        if (co_await merger_.catch_up()) caught_up_life_ = life;
+      }
+      const std::optional<ModuleRecord> pushed = newest(name);
+      if (!pushed || is_retirement(pushed->source())) {
+        settled.insert(name);
+      } else if (i < own_sources || may_have_imported(load(importer.module(), importer.version()), name)) {
+        reject(
+            "{0} imports {1}, which is in the library, but was pushed by {2} before it was. For the pushed "
+            "module, add --pin {3}. For the library's, {2} or the operator must run: lazuli modules --retire "
+            "{1}",
+            importer.file_name(), name, pushed->version().owner(), describe(pushed->source()));
+      }
+    }
+  }
+}
+
+// A module that its owner has since pushed alone, or again with its importer, is a new version of the same.
+void ModuleService::keep_packages_whole(const Program& program, int own_sources, const Demands& demands) {
+  std::map<std::string, int> places;
+  for (int i = 0; i < program.sources_size(); ++i) places[program.sources(i).module()] = i;
+  for (int i = own_sources; i < program.sources_size(); ++i) {
+    const Source& importer = program.sources(i);
+    for (const std::string& name : importer.imports()) {
+      const auto place = places.find(name);
+      if (place == places.end() || demands.contains(name)) continue;
+      const Source& taken = program.sources(place->second);
+      if (taken.version() == importer.version() ||
+          !came_with(load(importer.module(), importer.version()), name))
+        continue;
+      const Source meant = load(name, importer.version()).source();
+      if (meant.text() == taken.text()) continue;
+      if (place->second < own_sources) {
+        reject(
+            "{} imports {} of its own package, which differs from the program's own {}: rename that module, "
+            "or have a file for {} too",
+            describe(importer), describe(meant), taken.file_name(), importer.module());
+      }
+      const ModuleRecord other = load(name, taken.version());
+      if (other.package().empty() || came_with(other, importer.module())) continue;
+      reject(
+          "{0} imports {1} of its own package, but {2} was pushed with a package that lacks {3}: add --pin "
+          "{0}, or push {3} again",
+          describe(importer), describe(meant), describe(taken), importer.module());
+    }
+  }
+}
+
 Task<std::vector<std::string>> ModuleService::resolve(Prepare& request) {
   Program& program = *request.mutable_program();
   const int own_sources = program.sources_size();
@@ -187,6 +263,8 @@ Task<std::vector<std::string>> ModuleService::resolve(Prepare& request) {
     if (!seen.contains(pin.module()))
       reject("{} is pinned, but the program does not import it", pin.module());
   }
+  keep_packages_whole(program, own_sources, demands);
+  co_await refuse_names_with_two_meanings(program, own_sources, demands);
   std::vector<Record> used;
   for (int i = own_sources; i < program.sources_size(); ++i)
     used.push_back(summary_of(program.sources(i).module(), program.sources(i).version()));

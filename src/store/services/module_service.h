@@ -7,7 +7,8 @@
 // A version also records the versions that it imported when it was pushed. A pin fixes those too, so a pinned
 // module means the same for ever. A program has one module of each name, so pins can conflict.
 //
-// The modules of a package count only once the last of them has been written, after the others.
+// The modules of a package count only once the last of them has been written, after the others. What
+// one of them imports from its package is replaced neither by a job's file nor by another package's module.
 #pragma once
 
 #include <map>
@@ -51,6 +52,8 @@ class ModuleService {
   };
   using Demands = std::map<std::string, Demand>;
 
+  Task<> refuse_names_with_two_meanings(const Program& program, int own_sources, const Demands& demands);
+  void keep_packages_whole(const Program& program, int own_sources, const Demands& demands);
   Demands demands_of(const Pins& pins);
   // The version, and then all the pushed modules that it imports.
   std::vector<ModuleRecord> load_with_imports(const ModuleVersion& pin, const Pins& pins);
@@ -69,6 +72,7 @@ class ModuleService {
   Merger& merger_;
   Quorum& quorum_;
   const Compiler& compiler_;
+  std::optional<uint64_t> caught_up_life_;  // The latest in which this replica has caught up.
 };
 
 }  // namespace lazuli::store

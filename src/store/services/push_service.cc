@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "store/library_names.h"
 #include "store/services/user_records.h"
 
 namespace lazuli::store {
@@ -82,14 +83,20 @@ std::vector<ModuleRecord> records_of(Program program, int count, const ModuleVer
 }
 
 // The compiler checks what the first source leads to.
-Program with_importer_of_all(const Program& program) {
+Program with_importer_of_all(const Program& program, const Push& package) {
   Program whole;
   Source& importer = *whole.add_sources();
   importer.set_module("Main");
   importer.set_file_name("<package>");
-  for (const Source& source : program.sources()) {
+  for (const Source& source : package.sources()) {
+    std::string name = source.module();
+    // A hidden module can be imported only by a text that names its package.
+    if (const size_t colon = name.find(':'); colon != std::string::npos) {
+      importer.mutable_text()->insert(0, fmt::format("{{-# LAZULI_HIDDEN {} #-}}\n", name));
+      name.erase(0, colon + 1);
+    }
     importer.add_imports(source.module());
-    *importer.mutable_text() += fmt::format("import {} ()\n", source.module());
+    *importer.mutable_text() += fmt::format("import {} ()\n", name);
   }
   whole.MergeFrom(program);
   return whole;
@@ -107,8 +114,14 @@ Task<Program> PushService::check(const Asker& asker, const Push& request) {
     const std::string& name = source.module();
     if (name.empty() || name == "Main") reject("a pushed module needs a header, and a name other than Main");
     if (name.find('=') != std::string::npos) reject("{} is not a module's name", name);
-    if (code_.compiler().in_library(name)) reject("{} is a module of the library", name);
-    if (!names.insert(name).second) reject("{} is in the package twice", name);
+    const bool is_in_library = code_.compiler().in_library(name);
+    if (is_retirement(source)) {
+      co_await modules_.catch_up();
+      if (!is_in_library || !modules_.newest(name)) reject("{} is not both in the library and pushed", name);
+    } else if (is_in_library) {
+      reject("{} is a module of the library", name);
+    }
+    if (!names.insert(name.substr(name.find(':') + 1)).second) reject("{} is in the package twice", name);
     source.clear_version();
   }
   if (names.empty()) reject("there is no module to push");
@@ -122,7 +135,7 @@ Task<Program> PushService::check(const Asker& asker, const Push& request) {
       check_limits(program);
     }
   }
-  const Program checked = names.size() == 1 ? program : with_importer_of_all(program);
+  const Program checked = names.size() == 1 ? program : with_importer_of_all(program, request);
   co_await code_.compile(checked, Compiler::Goal::kCheckModule, asker);
   co_return program;
 }

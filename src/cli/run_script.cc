@@ -1,0 +1,70 @@
+#include "cli/run_script.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "store/limits.h"
+
+namespace lazuli::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string shell_word(std::string_view text) {
+  const auto is_plain = [](char c) {
+    return absl::ascii_isalnum(c) || std::string_view("_-+=./,:").find(c) != std::string_view::npos;
+  };
+  if (!text.empty() && std::ranges::all_of(text, is_plain)) return std::string(text);
+  return "'" + absl::StrReplaceAll(std::string(text), {{"'", R"('\'')"}}) + "'";
+}
+
+std::string options_of(const store::JobRecord& job) {
+  std::string options;
+  const store::JobLimits& limits = job.limits();
+  if (limits.memory_bytes() > 0) options += fmt::format(" --memory {}", limits.memory_bytes());
+  if (limits.seconds() > 0) options += fmt::format(" --time-limit {}", limits.seconds());
+  if (limits.cpu_seconds() > 0) options += fmt::format(" --cpu-limit {}", limits.cpu_seconds());
+  if (!job.label().empty()) options += " " + shell_word("--label=" + job.label());
+  return options;
+}
+
+// The name of a file or of data, in a form that is not taken for an option.
+std::string name_word(const std::string& name) {
+  return shell_word((name.empty() || name.starts_with('/') ? "" : "./") + name);
+}
+
+// In run.sh, which may be called from any folder.
+std::string script_path(const fs::path& name) { return "\"$here\"/" + shell_word(name.string()); }
+
+}  // namespace
+
+std::string run_script(const Hash& id, const store::JobRecord& job, const JobFiles& files) {
+  std::string command = "lazuli run" + options_of(job);
+  const auto attach = [&](const std::string& known_as, const fs::path& name) {
+    command += fmt::format(" --file-as {} {}", name_word(known_as), script_path(name));
+  };
+  for (int i = 0; i < job.input().files_size(); ++i)
+    attach(job.input().files(i).name(), files.attached.at(i));
+  // Files count as input, and stored data does not. Its name and version mean the same bytes for ever.
+  uint64_t input_bytes = job.input().size_bytes();
+  for (int i = 0; i < job.data_size(); ++i) {
+    const store::DataVersion& data = job.data(i);
+    if (input_bytes + data.size_bytes() <= store::kMaxInputBytes) {
+      input_bytes += data.size_bytes();
+      attach(data.name(), files.data.at(i));
+    } else {
+      command += fmt::format(" --data {}={}", name_word(data.name()), data.version());
+    }
+  }
+  command += R"( "$@" )" + script_path(files.main);
+  if (!job.arguments().empty()) command += " --";
+  for (const std::string& argument : job.arguments()) command += " " + shell_word(argument);
+  return fmt::format(
+      "#!/bin/sh\n# Job {}\nhere=$(CDPATH= cd -- \"$(dirname -- \"$0\")\" && pwd) &&\n  exec {} < {}\n",
+      id.hex(), command, script_path(files.input));
+}
+
+}  // namespace lazuli::cli

@@ -1,0 +1,24 @@
+// The run.sh that `get` writes.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/hash.h"
+#include "store/records.pb.h"
+
+namespace lazuli::cli {
+
+// Where a job's parts were written, from the script's folder. The lists are in the order of the job's record.
+struct JobFiles {
+  std::filesystem::path input;
+  std::filesystem::path main;
+  std::vector<std::filesystem::path> attached;
+  std::vector<std::filesystem::path> data;
+};
+
+// It attaches each file under the name that the program knows, wherever it had to be written.
+std::string run_script(const Hash& id, const store::JobRecord& job, const JobFiles& files);
+
+}  // namespace lazuli::cli

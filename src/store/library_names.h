@@ -1,0 +1,21 @@
+// The library grows, and so may gain the name of a module that was pushed before. An import of that name is
+// then refused, until it is pinned or the module's owner has retired it.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "store/job.pb.h"
+
+namespace lazuli::store {
+
+// If so, no release has let it be pushed.
+bool was_always_in_library(std::string_view module);
+
+// The version that retires a module.
+Source retirement_of(const std::string& module);
+inline bool is_retirement(const Source& source) {
+  return source.text() == retirement_of(source.module()).text();
+}
+
+}  // namespace lazuli::store

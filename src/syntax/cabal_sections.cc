@@ -1,0 +1,212 @@
+#include "syntax/cabal_sections.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+
+#include "base/error.h"
+#include "syntax/cabal_conditions.h"
+#include "syntax/ghc_options.h"
+#include "syntax/packages.h"
+
+namespace lazuli::syntax {
+namespace {
+
+constexpr size_t kMaxDepth = 200;
+constexpr size_t kMaxVisitedBytes = size_t{32} << 20;  // Over all imports, and all values of the flags.
+
+constexpr auto kOtherSections = std::to_array<std::string_view>(
+    {"executable", "test-suite", "benchmark", "foreign-library", "source-repository", "custom-setup"});
+constexpr auto kLibraryFields = std::to_array<std::string_view>(
+    {"exposed-modules", "other-modules", "hs-source-dirs", "default-extensions", "extensions", "ghc-options",
+     "cpp-options", "include-dirs"});
+
+std::string name_of(const CabalItem& section) {
+  const std::vector<std::string> words = split_words(section.text, WordRule::Spaces, section.position);
+  if (words.size() != 1) fail(section.position, "this section needs one name");
+  return words[0];
+}
+
+void refuse_exposed_modules(const CabalItem& item) {
+  if (item.name == "exposed-modules") fail(item.position, "Cabal reads this field only in `library`");
+  std::ranges::for_each(item.inside, refuse_exposed_modules);
+}
+
+class Selector {
+ public:
+  CabalSections select(const std::vector<CabalItem>& items, const SourceFile& file) && {
+    auto item = items.begin();
+    for (; item != items.end() && item->is_field; ++item) out_.package.push_back(&*item);
+    for (const CabalItem* field : named(out_.package, "cabal-version")) {
+      const std::string& text = field->text;
+      const size_t begin = std::min(text.find_first_of("0123456789"), text.size());
+      format_ = parse_version(text.substr(begin, text.find_first_not_of("0123456789.", begin) - begin));
+    }
+    for (; item != items.end(); ++item) add_top_level(*item);
+    if (library_ == nullptr) throw Error("{}: there is no section `library`", file.name());
+    // As Cabal does, it tries the last flag's other value first. If nothing helps, all are back at their
+    // defaults.
+    while (!gather() && next_flags()) continue;
+    gather();
+    return std::move(out_);
+  }
+
+ private:
+  struct Flag {
+    size_t place = 0;
+    bool by_default = true;
+    bool is_manual = false;
+    bool is_turned = false;
+  };
+
+  void add_top_level(const CabalItem& item) {
+    if (item.is_field) {
+      if (std::ranges::count(kLibraryFields, item.name) > 0)
+        fail(item.position, "this field is in no section: indent it");
+    } else if (item.name == "library" && !item.text.empty()) {
+      out_.inner_libraries.push_back(name_of(item));
+    } else if (item.name == "library") {
+      if (std::exchange(library_, &item) != nullptr) fail(item.position, "this is a second `library`");
+    } else if (item.name == "common") {
+      refuse_exposed_modules(item);
+      if (!common_.emplace(name_of(item), &item).second) fail(item.position, "this name is taken");
+    } else if (item.name == "flag") {
+      Flag flag{.place = item.position.offset};
+      for (const CabalItem& field : item.inside) {
+        if (field.is_field && field.name == "default") flag.by_default = truth_of(field);
+        if (field.is_field && field.name == "manual") flag.is_manual = truth_of(field);
+      }
+      if (!flags_.emplace(absl::AsciiStrToLower(name_of(item)), flag).second)
+        fail(item.position, "this name is taken");
+    } else if (item.name == "custom-setup" && named(out_.package, "build-type").empty()) {
+      unsupported(item.position, "a package that its own Setup.hs builds");
+    } else if (std::ranges::count(kOtherSections, item.name) == 0 && !item.name.starts_with("x-")) {
+      fail(item.position, "Cabal has no such section here: check the line's indentation");
+    }
+  }
+
+  bool next_flags() {
+    return std::any_of(free_flags_.rbegin(), free_flags_.rend(),
+                       [](const auto& entry) { return entry.second->is_turned = !entry.second->is_turned; });
+  }
+
+  // Returns whether the bounds that the flags could change are met.
+  bool gather() {
+    out_.library.clear();
+    add_fields(*library_, false, 0);
+    is_met_ = true;
+    add_branches(*library_, false, 0);
+    return is_met_;
+  }
+
+  void require_format(const CabalItem& item, const Version& least) const {
+    if (format_ < least)
+      fail(item.position, "this needs `cabal-version: {}.{}` or later", least[0], least[1]);
+  }
+
+  std::vector<const CabalItem*> imports_of(const CabalItem& section, size_t depth) {
+    std::vector<const CabalItem*> imports;
+    bool is_at_top = true;
+    for (const CabalItem& item : section.inside) {
+      visited_bytes_ += sizeof item + item.text.size();
+      if (visited_bytes_ > kMaxVisitedBytes || depth > kMaxDepth)
+        fail(item.position, "the file has too many imports or flags");
+      if (!item.is_field || item.name != "import") {
+        is_at_top = false;
+        continue;
+      }
+      if (!is_at_top) fail(item.position, "an `import` must come first in its section");
+      require_format(item,
+                     section.name == "library" || section.name == "common" ? Version{2, 2} : Version{3, 0});
+      for (const std::string& name : split_words(item.text, WordRule::SpacesAndCommas, item.position)) {
+        const auto found = common_.find(name);
+        if (found == common_.end() || found->second->position.offset >= section.position.offset)
+          fail(item.position, "there is no section `common {}` before this one", name);
+        imports.push_back(found->second);
+      }
+    }
+    return imports;
+  }
+
+  // A section's own fields come before all that are under its conditions, wherever they stand. What it
+  // imports comes first among both.
+  void add_fields(const CabalItem& section, bool is_under_flag, size_t depth) {
+    for (const CabalItem* common : imports_of(section, depth)) add_fields(*common, is_under_flag, depth + 1);
+    for (const CabalItem& item : section.inside) {
+      if (!item.is_field) continue;
+      out_.library.push_back(&item);
+      if (is_under_flag && item.name == "build-depends")
+        is_met_ = std::ranges::all_of(dependencies_of(item), &NeededPackage::is_met) && is_met_;
+    }
+  }
+
+  void add_branches(const CabalItem& section, bool is_under_flag, size_t depth) {
+    for (const CabalItem* common : imports_of(section, depth))
+      add_branches(*common, is_under_flag, depth + 1);
+    bool follows_if = false;
+    bool was_taken = false;
+    bool has_flag = false;
+    for (const CabalItem& item : section.inside) {
+      const bool may_continue = std::exchange(follows_if, !item.is_field && item.name != "else");
+      if (item.is_field) continue;
+      if (item.name == "if") {
+        was_taken = false;
+        has_flag = is_under_flag;
+      } else if (!may_continue || (item.name != "elif" && (item.name != "else" || !item.text.empty()))) {
+        fail(item.position,
+             "this is neither a field nor part of an `if`: check its colon and its indentation");
+      }
+      if (item.name == "elif") require_format(item, {2, 2});
+      const auto flag = [&](const std::string& name) {
+        has_flag = true;
+        return value_of(name, item.position);
+      };
+      if (was_taken || (item.name != "else" && !condition_holds(item, flag))) continue;
+      was_taken = true;
+      add_fields(item, has_flag, depth + 1);
+      add_branches(item, has_flag, depth + 1);
+    }
+  }
+
+  bool value_of(const std::string& name, Position position) {
+    const auto found = flags_.find(name);
+    if (found == flags_.end()) fail(position, "there is no section `flag {}`", name);
+    Flag& flag = found->second;
+    if (!flag.is_manual) free_flags_[flag.place] = &flag;
+    return flag.by_default != flag.is_turned;
+  }
+
+  CabalSections out_;
+  Version format_;
+  const CabalItem* library_ = nullptr;
+  std::map<std::string, const CabalItem*> common_;
+  std::map<std::string, Flag> flags_;
+  std::map<size_t, Flag*>
+      free_flags_;  // By place: those that are not manual, and that a condition has named.
+  bool is_met_ = true;
+  size_t visited_bytes_ = 0;
+};
+
+}  // namespace
+
+CabalSections select_fields(const std::vector<CabalItem>& items, const SourceFile& file) {
+  return Selector().select(items, file);
+}
+
+CabalFields named(const CabalFields& fields, std::string_view name) {
+  CabalFields found;
+  std::ranges::copy_if(fields, std::back_inserter(found),
+                       [&](const CabalItem* field) { return field->name == name; });
+  return found;
+}
+
+bool truth_of(const CabalItem& field) {
+  if (absl::EqualsIgnoreCase(field.text, "true")) return true;
+  if (!absl::EqualsIgnoreCase(field.text, "false")) fail(field.position, "this field takes True or False");
+  return false;
+}
+
+}  // namespace lazuli::syntax

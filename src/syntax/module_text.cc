@@ -1,0 +1,94 @@
+#include "syntax/module_text.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+
+#include "syntax/ghc_options.h"
+#include "syntax/lexer.h"
+#include "syntax/packages.h"
+#include "syntax/preprocess.h"
+
+namespace lazuli::syntax {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A first line which says that the rest is taken as it is.
+constexpr std::string_view kPreprocessed = "-- lazuli: preprocessed. Remove this line to run CPP again.";
+
+std::string_view without_byte_order_mark(std::string_view text) {
+  return text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+}
+
+std::string as_code(const std::string& file_name, const std::string& code) {
+  return is_literate(file_name) ? "\\begin{code}\n" + code + "\\end{code}\n" : code;
+}
+
+// Those of the lookup, and then the file's own.
+GhcOptions options_for(const Header& header, const Lookup& lookup) {
+  GhcOptions options{lookup.extensions, lookup.macros, lookup.include_folders};
+  for (const auto& [position, text] : header.options)
+    options.add(split_words(text, WordRule::SpacesOutsideQuotes, position), position);
+  return options;
+}
+
+Preprocessing settings_for(const fs::path& path, const GhcOptions& options, const Lookup& lookup) {
+  Preprocessing settings{
+      .macros = options.macros, .packages = lookup.packages, .allowed = {path.parent_path()}};
+  std::ranges::copy(lookup.folders, std::back_inserter(settings.allowed));
+  for (const std::string& folder : options.include_folders)
+    settings.searched.push_back(lookup.package_folder / folder);
+  if (lookup.package_folder.empty()) {
+    std::ranges::copy(settings.allowed, std::back_inserter(settings.searched));
+    for (const std::string& name : library_packages()) settings.packages[name] = library_version(name);
+  } else {
+    settings.allowed.push_back(lookup.package_folder);
+  }
+  return settings;
+}
+
+}  // namespace
+
+std::string self_contained(const fs::path& path, std::string text, const Lookup& lookup) {
+  const std::string name = path.string();
+  const bool is_preprocessed = without_byte_order_mark(text).starts_with(kPreprocessed);
+  if (is_preprocessed) {
+    text.erase(0, text.find_first_of("\r\n"));
+    text.erase(0, text.starts_with("\r\n") ? 2 : 1);
+  }
+  const SourceFile file(name, text, SourceFile::Origin::User, SourceFile::Directives::Kept);
+  const GhcOptions options = options_for(read_header(file), lookup);
+  if (options.has_cpp() && !is_preprocessed) {
+    text = as_code(name, (is_literate(name) ? line_marker(1) : "") +
+                             preprocess(file, settings_for(path, options, lookup)));
+  }
+  const SourceFile result(name, text, SourceFile::Origin::User);
+  if (!options.has_cpp() && result.text() != file.text()) {
+    const size_t offset = std::ranges::mismatch(file.text(), result.text()).in1 - file.text().begin();
+    Extensions().require(Extension::CPP, {&file, static_cast<uint32_t>(offset)});
+  }
+
+  // As GHC does, this reads the pragmas again. The compiler sees only the extensions that they name.
+  const Header header = read_header(result);
+  std::vector<std::string> extensions = lookup.extensions;
+  for (const std::string& extension : options_for(header, {}).extensions) {
+    if (!is_preprocessed && !header.named_extensions.contains(extension)) extensions.push_back(extension);
+  }
+  return extensions.empty() ? text : with_pragma(name, "LANGUAGE " + absl::StrJoin(extensions, ", "), text);
+}
+
+std::string file_contents(const std::string& text) {
+  // Whatever turns CPP on is spelt with one of these. The text may be one that this release cannot read.
+  const bool may_have_cpp = text.find("CPP") != std::string::npos || text.find("-cpp") != std::string::npos;
+  const bool needs_mark = may_have_cpp || without_byte_order_mark(text).starts_with(kPreprocessed);
+  return needs_mark ? fmt::format("{}\n{}", kPreprocessed, text) : text;
+}
+
+std::string with_pragma(const std::string& file_name, std::string_view pragma, std::string_view text) {
+  return as_code(file_name,
+                 fmt::format("{{-# {} #-}}\n{}", pragma, line_marker(is_literate(file_name) ? 0 : 1)))
+      .append(without_byte_order_mark(text));
+}
+
+}  // namespace lazuli::syntax

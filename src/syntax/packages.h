@@ -1,0 +1,34 @@
+// Packages: the versions of those that the library follows, and the names of hidden modules. Thread-safe.
+//
+// Note [Hidden modules]
+// The module Config that the package `routes` does not expose has the name `routes:Config`, which no import
+// can spell. Each text of the package that mentions it begins with {-# LAZULI_HIDDEN routes:Config #-}, which
+// gives `Config` that meaning in its header and imports. So a program still has one module of each name, and
+// a text means the same in a push, in a job and in what `get` writes.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace lazuli::syntax {
+
+inline constexpr std::string_view kGhcVersion = "9.0.2";
+
+using Version = std::vector<uint64_t>;
+
+Version parse_version(std::string_view text);  // Empty if it is none.
+
+std::vector<std::string> library_packages();
+std::string_view library_version(std::string_view package);  // Empty for any other package.
+
+bool is_package_name(std::string_view text);
+bool is_module_name(std::string_view text);
+
+// A module's name as its own text spells it.
+inline std::string_view without_package(std::string_view module) {
+  return module.substr(module.find(':') + 1);
+}
+
+}  // namespace lazuli::syntax

@@ -1,0 +1,126 @@
+"""`push` publishes what Cabal 3.4 would build, or refuses and names the line."""
+
+import re
+from itertools import count
+
+import pytest
+
+NUMBERS = count()
+HEAD = "cabal-version: 3.0\nname: p\nversion: 1.2\n"
+LIBRARY = "library\n  exposed-modules: @\n  build-depends: base\n"
+
+
+def giving(value, top=""):
+    return f'{top}module @ where\nv = "{value}"\n'
+
+
+FOLDERS = {f"{name}/@.hs": giving(name) for name in ("right", "wrong")}
+TESTING = '{-# LANGUAGE CPP #-}\nmodule @ where\n#if %s\nv = "right"\n#else\nv = "wrong"\n#endif\n'
+INCLUDING = "{-# LANGUAGE CPP #-}\nmodule @ where\n#include %s\nv = V\n"
+HEADERS = {"i/c.h": '#define V "right"\n', "wrong/c.h": '#define V "wrong"\n'}
+
+
+def choosing(condition, flags=""):
+    branches = "    hs-source-dirs: right\n  else\n    hs-source-dirs: wrong\n"
+    return f"{flags}{LIBRARY}  if {condition}\n{branches}", FOLDERS
+
+
+def defining(field, condition):
+    return f"{LIBRARY}  {field}\n", {"@.hs": TESTING % condition}
+
+
+BUILT = {
+    "fields before conditions": (LIBRARY + "  if true\n    hs-source-dirs: wrong\n  hs-source-dirs: right\n", FOLDERS),
+    "fields before imported conditions": (
+        "common c\n  if true\n    hs-source-dirs: wrong\n"
+        + LIBRARY.replace("\n", "\n  import: c\n  hs-source-dirs: right\n", 1), FOLDERS),
+    "quotes": (LIBRARY + '  hs-source-dirs: "wrong not"\n', FOLDERS | {"wrong not/@.hs": giving("right")}),
+    "no-break spaces": (LIBRARY + "  hs-source-dirs:\n\xa0\xa0\xa0\xa0right\n", FOLDERS),
+    "braces": (LIBRARY + "  if false { hs-source-dirs: wrong }\n  else {\n hs-source-dirs: right\n}\n", FOLDERS),
+    "braces in text": ("description:\n  a\n  {\n  }\n" + LIBRARY + "  hs-source-dirs: right\n", FOLDERS),
+    "ranges": choosing("impl(ghc ^>= 9.0) && !impl(ghc ^>= 8.10 || == 9.0) && impl(ghc == 9.0.*)"),
+    "a flag that the bounds turn": (
+        "flag old\n" + LIBRARY + "  if flag(old)\n    build-depends: base < 4\n    hs-source-dirs: wrong\n"
+        "  else\n    hs-source-dirs: right\n", FOLDERS),
+    "headers": (
+        LIBRARY + "  hs-source-dirs: a, wrong\n  include-dirs: i\n", HEADERS | {"a/@.hs": INCLUDING % '"c.h"'}),
+    "headers in brackets": (
+        LIBRARY + "  hs-source-dirs: wrong\n  include-dirs: i\n", HEADERS | {"wrong/@.hs": INCLUDING % "<c.h>"}),
+    "ghc-options": defining('ghc-options: -O2 -Wall -DA -DB -UB -optP-DC=2 "-DD=1 + 2"',
+                            "A && !defined B && C + D == 5"),
+    "cpp-options": defining("cpp-options: -DA=3", "A == 3"),
+    "versions": defining("", "MIN_VERSION_p(1,2,0) && !MIN_VERSION_p(1,2,1) && defined CURRENT_PACKAGE_VERSION"),
+    "only its dependencies": defining("", "defined MIN_VERSION_base && !defined MIN_VERSION_vector"),
+    "an extension turned off": (
+        LIBRARY + "  default-extensions: Strict, NoImplicitPrelude\n",
+        {"@.hs": '{-# LANGUAGE NoStrict, ImplicitPrelude #-}\nmodule @ where\nv = (\\x -> "right") undefined\n'}),
+    "an editor's file": (LIBRARY, {"@.hs": giving("right"), ".#p.cabal": ""}),
+}
+
+# The line that must be named ends with a mark.
+REFUSED = {
+    "a stray file": ("library\n  exposed-modules: @<\n  if true\n    hs-source-dirs: right\n", FOLDERS),
+    "a generated module": ("library\n  exposed-modules: @<\n", {"@.y": ""}),
+    "a filter": (LIBRARY + "  ghc-options: -F -pgmF tool<\n", {}),
+    "a plugin": (LIBRARY + "  ghc-options: -fplugin=Tool<\n", {}),
+    "a forced header": (LIBRARY + "  ghc-options: -optP-include -optPa.h<\n", {}),
+    "a further folder": (LIBRARY + "  ghc-options: -iright<\n", {}),
+    "mixins": (LIBRARY + "  mixins: base (Data.List as Data.Char)<\n", {}),
+    "a renamed module": (LIBRARY + "  reexported-modules: Data.List as Lists<\n", {}),
+    "not buildable": (LIBRARY + "  if os(linux)\n    buildable: False<\n", {}),
+    "its own scripts": ("build-type: Configure<\n" + LIBRARY, {}),
+    "an inner library": (LIBRARY + "  build-depends: inner<\nlibrary inner\n", {}),
+    "a later language": (LIBRARY + "  default-language: GHC2021<\n", {}),
+    "a late import": ("common c\n  ghc-options: -XStrict\n" + LIBRARY + "  import: c<\n", {}),
+    "common modules": ("common c\n  exposed-modules: @<\nlibrary\n  import: c\n", {}),
+    "a lone else": (LIBRARY + "  if false\n  x-field: 1\n  else<\n    ghc-options: -XStrict\n", {}),
+    "a field without its colon": (LIBRARY + "  default-extensions Strict<\n", {}),
+    "a field without its indent": (LIBRARY + "default-extensions: Strict<\n", {}),
+    "a wide space": (LIBRARY + "\u2003\u2003default-extensions: Strict<\n", {}),
+    "no-break spaces that Cabal misreads": (LIBRARY + "  if false\n\xa0\xa0default-extensions: Strict<\n", {}),
+}
+
+
+def write(program, text, files):
+    """Returns the package's folder and a program that prints its value."""
+    module = f"FromCabal{next(NUMBERS)}"
+    for name, contents in files.items():
+        program(contents.replace("@", module), "p/" + name.replace("@", module))
+    return program(text.replace("@", module), "p/p.cabal").parent, program(f"import {module}\nmain = putStr v\n")
+
+
+@pytest.mark.parametrize("case", BUILT)
+def test_the_package_gives_cabals_answer(cluster, program, case):
+    text, files = BUILT[case]
+    folder, main = write(program, HEAD + text, files)
+    cluster.ok("push", folder)
+    assert cluster.ok("run", "--time-limit=60", main) == "right"
+
+
+@pytest.mark.parametrize("case", REFUSED)
+def test_what_would_be_built_otherwise_is_refused_with_its_line(cluster, program, case):
+    text, files = REFUSED[case]
+    before, after = (HEAD + text).split("<\n")
+    folder, _ = write(program, f"{before}\n{after}", {"@.hs": giving("top")} | files)
+    assert f"p.cabal:{len(before.splitlines())}:" in cluster.fails(1, "push", folder)
+
+
+def test_what_an_old_format_lacks_is_refused(cluster, program):
+    text = HEAD.replace("3.0", ">= 1.10") + LIBRARY + "  if false\n  elif true\n    ghc-options: -XStrict\n"
+    assert "cabal-version: 2.2" in cluster.fails(1, "push", write(program, text, {"@.hs": giving("top")})[0])
+
+
+def test_the_version_of_a_pushed_package_is_not_guessed(cluster, program):
+    text, files = defining("build-depends: split", "defined MIN_VERSION_split\n#if MIN_VERSION_split(0,2,0)\n#endif")
+    message = cluster.fails(1, "push", write(program, HEAD + text, files)[0])
+    assert re.search(r"\.hs:4: error: .*the version of split is not known", message)
+
+
+@pytest.mark.parametrize("text", [
+    "common c0\n" + "".join(f"common c{n + 1}\n import: c{n}, c{n}\n" for n in range(60)) + "library\n import: c60\n",
+    "".join(f"flag f{n}\n" for n in range(60)) + LIBRARY
+    + "".join(f"  if flag(f{n}) || true\n    build-depends: base < 1\n" for n in range(60)),
+    LIBRARY + "  if " + "(" * 100000 + "\n", "library {" + "if true {" * 100000,
+], ids=["imports", "flags", "brackets", "braces"])
+def test_a_file_that_would_take_for_ever_is_refused(cluster, program, text):
+    assert "p.cabal:" in cluster.fails(1, "push", write(program, HEAD + text, {})[0])

@@ -1,0 +1,24 @@
+#include "cli/run_script.h"
+
+#include <gmock/gmock.h>
+
+namespace lazuli::cli {
+namespace {
+
+TEST(RunScript, TakesFromTheStoreOnlyTheDataThatWouldPassTheLimitOnInput) {
+  constexpr uint64_t kGiB = uint64_t{1} << 30;
+  store::JobRecord job;
+  job.mutable_input()->set_size_bytes(kGiB);
+  for (const auto& [name, bytes] :
+       {std::pair("a", 2 * kGiB), std::pair("b", kGiB + 1), std::pair("c", kGiB)}) {
+    store::DataVersion& data = *job.add_data();
+    data.set_name(name);
+    data.set_version(7);
+    data.set_size_bytes(bytes);
+  }
+  EXPECT_THAT(run_script(Hash(), job, {.input = "input", .main = "Main.hs", .data = {"a", "b", "c"}}),
+              testing::HasSubstr(R"(run --file-as ./a "$here"/a --data ./b=7 --file-as ./c "$here"/c "$@")"));
+}
+
+}  // namespace
+}  // namespace lazuli::cli
