@@ -74,13 +74,14 @@ void list_or_delete(const DataOptions& options) {
   store::Client client(options.cluster.load());
   if (options.name.empty() && !options.deletes) return show(client.list_data(), options.json);
   const auto wanted = parse_data_name(options.name);
-  std::vector<store::DataVersion> versions = client.list_data(wanted.first);
+  if (options.deletes && client.remove_data(wanted.first, wanted.second)) return;
+  std::vector<store::DataVersion> versions;
+  if (!options.deletes) versions = client.list_data(wanted.first);
   std::erase_if(versions, [&](const store::DataVersion& data) {
     return wanted.second != 0 && data.version() != wanted.second;
   });
   if (versions.empty()) throw Error("there is no data {}", printable(options.name));
-  if (!options.deletes) return show(versions, options.json);
-  for (const store::DataVersion& data : versions) client.remove_data(data);
+  show(versions, options.json);
 }
 
 }  // namespace

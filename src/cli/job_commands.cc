@@ -180,16 +180,21 @@ Command<Query> about(Jobs jobs, CLI::App& app, const std::string& name, const st
 void tell_of_repeat(store::Client& client, const Hash& job, bool quiet) {
   const store::Receipt receipt = client.receipt();
   if (!receipt.is_repeat) return;
-  std::string text = fmt::format("--id {} names an earlier job, {}", printable(receipt.key), job.hex());
+  std::string text =
+      fmt::format("--id {} names an earlier job, {}", printable(receipt.repeat_key), job.hex());
   try {
     const store::JobStatus status = client.status(job);
     const bool has_no_result = status.state() == store::FAILED || status.state() == store::CANCELLED;
-    if (quiet && !has_no_result) return;
+    if (quiet && !has_no_result && !receipt.is_outdated) return;
     text += fmt::format(", which was submitted at {} and is {}", format_date(status.submitted_unix_ms()),
                         store::state_name(status.state()));
     if (has_no_result) text += ". It is not run again: for that, give another --id";
   } catch (const store::StoreError&) {
     text += ", which is not run again";
+  }
+  if (receipt.is_outdated) {
+    text += fmt::format(". Its code or data has changed since: to run the newest, give --id {}",
+                        printable(receipt.key));
   }
   tell("{}.\n", text);
 }

@@ -8,12 +8,15 @@
 #include "cli/exit.h"
 #include "cli/format.h"
 #include "store/encoding.h"
+#include "store/repeats.h"
 
 namespace lazuli::cli {
 namespace {
 
 constexpr size_t kIdDigits = 2 * sizeof(Hash);
 constexpr size_t kShortestPrefix = 4;
+// As many as `jobs` shows. No key is the start of another job's id by chance then.
+constexpr size_t kShortestSurePrefix = 16;
 constexpr size_t kMostListed = 10;
 
 bool is_start_of_id(const std::string& name) {
@@ -42,7 +45,12 @@ std::optional<Hash> only_one(const std::vector<store::JobStatus>& jobs, std::str
 }  // namespace
 
 std::optional<Hash> find_job(store::Client& client, const std::string& name) {
-  store::JobList list = name.empty() ? store::JobList() : list_all(client, {.key = name});
+  store::Commit named;
+  store::set_key(named, name);
+  store::JobList list = name.empty() ? store::JobList() : list_all(client, {.key = named.key()});
+  std::erase_if(list.jobs, [&](const store::JobStatus& job) {
+    return named.is_origin_given() && store::job_id(job.user(), named).view() != job.id();
+  });
   // The cluster key sees everyone's keys, and means its own first.
   const auto is_of_a_user = [](const store::JobStatus& job) { return job.user() != store::kOperator; };
   if (!std::ranges::all_of(list.jobs, is_of_a_user) ||
@@ -51,11 +59,19 @@ std::optional<Hash> find_job(store::Client& client, const std::string& name) {
   // A deleted job's key is still a key.
   if (!list.jobs.empty() || !list.users_of_deleted.empty() || !is_start_of_id(name))
     return only_one(list.jobs, "have the key " + name);
+  const bool may_be_key = list.has_forgotten_keys && name.size() < kShortestSurePrefix;
   const std::string digits = absl::AsciiStrToLower(name);
   list = list_all(client, {.id_prefix = absl::HexStringToBytes(digits.substr(0, digits.size() / 2 * 2))});
   std::erase_if(list.jobs, [&](const store::JobStatus& each) {
     return !Hash::from_bytes(each.id()).hex().starts_with(digits);
   });
+  if (may_be_key && !list.jobs.empty()) {
+    throw Error(
+        "no job has the key {}, but one that an earlier release deleted may have had it. To name a job by "
+        "the "
+        "start of its id, give at least {} digits",
+        name, kShortestSurePrefix);
+  }
   return only_one(list.jobs, "start with " + name);
 }
 

@@ -149,7 +149,9 @@ store::Versions ProgramOptions::versions() const {
 
 void JobOptions::add_to(CLI::App& parser) {
   program.add_to(parser);
-  parser.add_option("--id", key, "The same KEY, program and input name the same job")->type_name("KEY");
+  parser.add_option("--id", key, "The same KEY, program and input name the same job")
+      ->type_name("KEY")
+      ->take_last();
   parser.add_option("--label", label, "Any text, to find the job by later")->type_name("TEXT")->take_last();
   add_size_option(parser, "--memory", memory_bytes, "Fail the job if it needs more memory than this")
       ->take_last();

@@ -45,7 +45,8 @@ void add_resume_command(CLI::App& app) {
   parser
       .add_option("--id", options->key,
                   "A name for the new job. Repeating the command with it starts no second one")
-      ->type_name("KEY");
+      ->type_name("KEY")
+      ->take_last();
   options->cluster.add_to(parser);
 }
 

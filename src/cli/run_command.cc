@@ -87,7 +87,7 @@ store::JobStatus submit_and_wait(store::Client& client, const store::Submission&
     return cancel(client, *job);
   } catch (const store::StoreError& error) {
     if (!job) throw;
-    rethrow_after_submitting(error, *job, client.receipt().key);
+    rethrow_after_submitting(error, *job, client.receipt().repeat_key);
   }
 }
 
@@ -116,7 +116,7 @@ void run(const RunOptions& options, const Arguments& arguments) {
     store::require_saved(status);
     client.result(job, print);
   } catch (const store::StoreError& error) {
-    rethrow_after_submitting(error, job, status.key());
+    rethrow_after_submitting(error, job, client.receipt().repeat_key);
   }
   if (trace_code != 0) throw ExitError(trace_code, "");
   if (options.quiet) return;

@@ -26,8 +26,7 @@ struct UsageOptions {
 using Accounts = std::map<std::string, store::Usage::Account>;
 
 void usage(const UsageOptions& options) {
-  const store::Usage found =
-      store::Client(options.cluster.load()).usage({store::GetUsage::STORED, store::GetUsage::DELETED});
+  const store::Usage found = store::Client(options.cluster.load()).usage(store::GetUsage::ALL);
   Table rows{{"USER", "JOBS", "CPU"}};
   Json json = Json::array();
   for (const auto& [user, account] : Accounts(found.users().begin(), found.users().end())) {
@@ -87,7 +86,7 @@ void top(const UsageOptions& options) {
   store::Client client(options.cluster.load());
   const bool redraws = !options.once && isatty(STDOUT_FILENO) == 1;
   for (;; std::this_thread::sleep_for(kRefreshInterval)) {
-    const store::Usage found = client.usage({store::GetUsage::UNFINISHED});
+    const store::Usage found = client.usage(store::GetUsage::UNFINISHED);
     std::array tables{users_table(found), running_table(found), nodes_table(client.nodes().nodes)};
     if (redraws) {
       fit_to_terminal(tables);

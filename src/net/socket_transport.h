@@ -30,6 +30,8 @@ struct SocketOptions {
   std::optional<Address> listen;
   // Only replicas talk to users. Any other process refuses them in the handshake.
   bool accept_users = false;
+  // Refuses a caller who goes by a name that leads elsewhere: see Note [Namesakes] in switchboard.h.
+  bool checks_names = false;
   // Idle connections beyond this many are closed. Those in use, watched or from clients are not.
   size_t pool_connections = 64;
   LinkEmulation emulation;

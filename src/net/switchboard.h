@@ -6,6 +6,12 @@
 // with an address, and says the count in every Hello. A side that hears a higher count than its own adopts it
 // and reports the loss. When both sides saw a break, their counts agree, and neither reports it twice.
 // Nor is a break reported that is older than the process, since it concerned an earlier one at that address.
+//
+// Note [Namesakes]
+// A replica's name can be given to a new machine while the old one still goes by it. So a replica believes a
+// caller's name only if the call comes from where the name leads, or from the process that answered when it
+// last dialled there. The second is for machines with several addresses. Two of those at first refuse each
+// other, but a refusal carries a Hello, so each learns who is there.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -108,6 +114,7 @@ class Switchboard final : Connection::Owner {
   void dial(Link& link);
   void accept_waiting();
   Line& add_line(Descriptor socket, bool dialled);
+  void check_name(const Peer& caller, uint32_t ip) const;
   void adopt(Link& link, Line& line, const Hello& hello);
   void report_stale(const Link& link);
   void serve(Line& line, bool readable);
@@ -144,7 +151,8 @@ class Switchboard final : Connection::Owner {
   Time last_warning_{};
   absl::node_hash_map<Peer, Link> links_;  // Erased only by tend_links.
   absl::flat_hash_map<Address, History> history_;
-  std::vector<std::unique_ptr<Line>> lines_;  // Dead ones are erased only by run_timers.
+  absl::flat_hash_map<Address, Peer> reached_;  // By name: where it led, and who answered.
+  std::vector<std::unique_ptr<Line>> lines_;    // Dead ones are erased only by run_timers.
   std::priority_queue<Release, std::vector<Release>, std::greater<>> releases_;
   std::deque<Event> events_;
   size_t event_bytes_ = 0;

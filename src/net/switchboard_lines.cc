@@ -36,7 +36,9 @@ bool Switchboard::poll(Time now) {
 void Switchboard::dial(Link& link) {
   link.retry_at = kNever;
   try {
-    Line& line = add_line(start_connecting(last_known(link.key.address)), /*dialled=*/true);
+    const Address target = last_known(link.key.address);
+    Line& line = add_line(start_connecting(target), /*dialled=*/true);
+    line.ip = target.ip;
     line.link = &link;
     link.lines.push_back(&line);
     serve(line, /*readable=*/false);
@@ -95,15 +97,25 @@ void Switchboard::on_hello(Connection& connection, std::string_view bytes) {
     const bool knows_true_names = self_.address.is_named() || name_of(found.ip).has_value();
     if (wanted.is_named() && found != wanted && knows_true_names)
       throw Error("{} answers there", found.str());
+    if (wanted.is_named()) reached_[wanted] = {{line.ip, wanted.port}, hello.sender.incarnation};
     return adopt(*line.link, line, hello);
   }
 
   Peer sender = hello.sender;
   if (!line.identity().is_member() && !sender.is_client()) throw Error("a user cannot join as a member");
   if (sender.is_client() || sender.address.ip == 0) sender.address.ip = line.ip;
+  if (options_.checks_names && name_of(sender.address.ip)) check_name(sender, line.ip);
   Link& link = link_for(sender);
   if (link.incarnation != 0 && link.identity != line.identity()) throw Error("it took another client's name");
   adopt(link, line, hello);
+}
+
+void Switchboard::check_name(const Peer& caller, uint32_t ip) const {
+  const Address target = last_known(caller.address);
+  const auto reached = reached_.find(caller.address);
+  if (target.ip == ip || (reached != reached_.end() && reached->second == Peer{target, caller.incarnation}))
+    return;
+  throw Error("it goes by {}, but that name leads to {}", caller.address.str(), target.host());
 }
 
 // Makes a line, whose peer has just said who it is, one of the link's.

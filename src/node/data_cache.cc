@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <map>
+#include <set>
 
 #include "base/file.h"
 #include "base/input_file.h"
@@ -12,6 +13,8 @@ namespace lazuli::node {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr size_t kHashDigits = 2 * sizeof(Hash);
 
 size_t fingerprint_of(const std::string& bytes) { return absl::Hash<std::string>()(bytes); }
 
@@ -24,7 +27,8 @@ DataCache::DataCache(store::NodeLink& store, fs::path folder) : store_(store), f
     by_age.emplace(entry.last_write_time(ignored), entry.path());
   for (const auto& [age, path] : by_age) {
     try {
-      add({Hash::from_hex(path.filename().string()),
+      const std::string name = path.filename();
+      add({{Hash::from_hex(name.substr(0, kHashDigits)), Hash::from_hex(name.substr(kHashDigits))},
            std::min<uint64_t>(fs::file_size(path), store::kChunkBytes)});
     } catch (const std::exception&) {
       fs::remove(path, ignored);
@@ -47,9 +51,10 @@ void DataCache::read(const Hash& job, const store::DataVersion& data, uint64_t i
 }
 
 void DataCache::get(const Hash& job, const store::DataVersion& data, const std::string& hash, Done done) {
-  const Hash name = Hash::of(data.folder() + hash);
-  if (std::optional<std::string> bytes = load(name, hash)) return done(std::move(bytes));
-  awaited_[name].push_back(std::move(done));
+  const Name name{Hash::from_bytes(data.folder()), Hash::from_bytes(hash)};
+  if (std::optional<std::string> bytes = load(name)) return done(std::move(bytes));
+  awaited_[name].emplace_back([done = std::move(done), wait = store_.share_wait(job)](
+                                  std::optional<std::string> bytes) { done(std::move(bytes)); });
   if (awaited_[name].size() > 1) return;
   store_.read_data(job, data, hash, [this, name](const std::optional<std::string>& bytes) {
     if (bytes) save(name, *bytes);
@@ -58,27 +63,27 @@ void DataCache::get(const Hash& job, const store::DataVersion& data, const std::
   });
 }
 
-std::optional<std::string> DataCache::load(const Hash& name, const std::string& hash) {
+std::optional<std::string> DataCache::load(const Name& name) {
   const auto found = by_name_.find(name);
   if (found == by_name_.end()) return std::nullopt;
   File& file = *found->second;
   try {
     std::string bytes(file.bytes, '\0');
-    bytes.resize(InputFile(folder_ / name.hex(), /*stays_open=*/true).read(0, bytes));
+    bytes.resize(InputFile(path_of(name), /*stays_open=*/true).read(0, bytes));
     const size_t fingerprint = fingerprint_of(bytes);
-    if (file.fingerprint != fingerprint && Hash::of(bytes).view() != hash)
+    if (file.fingerprint != fingerprint && Hash::of(bytes) != name.second)
       throw Error("it does not match its hash");
     file.fingerprint = fingerprint;
     files_.splice(files_.end(), files_, found->second);
     return bytes;
   } catch (const Error& error) {
-    spdlog::warn("removing {} from the data cache: {}", name.hex(), error.what());
+    spdlog::warn("removing {} from the data cache: {}", name.second.hex(), error.what());
     remove(name);
     return std::nullopt;
   }
 }
 
-void DataCache::save(const Hash& name, const std::string& bytes) {
+void DataCache::save(const Name& name, const std::string& bytes) {
   if (folder_.empty()) return;
   try {
     if (fs::create_directories(folder_)) fs::permissions(folder_, fs::perms::owner_all);
@@ -88,7 +93,7 @@ void DataCache::save(const Hash& name, const std::string& bytes) {
     };
     while (!files_.empty() && !fits()) remove(files_.front().name);
     if (!fits()) return;
-    replace_file(folder_ / name.hex(), bytes);
+    replace_file(path_of(name), bytes);
     add({name, bytes.size(), fingerprint_of(bytes)});
   } catch (const std::exception& error) {
     spdlog::warn("cannot cache data: {}", error.what());
@@ -98,14 +103,33 @@ void DataCache::save(const Hash& name, const std::string& bytes) {
 void DataCache::add(const File& file) {
   by_name_[file.name] = files_.insert(files_.end(), file);
   bytes_ += file.bytes;
+  watch_deletions();
 }
 
-void DataCache::remove(Hash name) {
+void DataCache::remove(Name name) {
   const auto file = by_name_.extract(name).mapped();
   bytes_ -= file->bytes;
   files_.erase(file);
   std::error_code ignored;
-  fs::remove(folder_ / name.hex(), ignored);
+  fs::remove(path_of(name), ignored);
+}
+
+void DataCache::watch_deletions() {
+  if (files_.empty() || std::exchange(is_watching_, true)) return;
+  std::set<Hash> folders;
+  for (const File& file : files_) folders.insert(file.name.first);
+  store_.find_gone_data({folders.begin(), folders.end()}, [this](const std::vector<Hash>& found) {
+    const std::set gone(found.begin(), found.end());
+    for (auto file = files_.begin(); file != files_.end();) {
+      if (const Name name = file++->name; gone.contains(name.first)) remove(name);
+    }
+    is_watching_ = false;
+    watch_deletions();
+  });
+}
+
+fs::path DataCache::path_of(const Name& name) const {
+  return folder_ / (name.first.hex() + name.second.hex());
 }
 
 }  // namespace lazuli::node

@@ -2,8 +2,9 @@
 // logged, and what is missing or damaged comes from the store. One thread.
 //
 // A chunk is checked against its SHA-256 once in a node's life, and after that against a fingerprint that is
-// ten times as quick. A file's name depends on the data's folder too, so knowing a hash gives nobody
-// another's chunk.
+// ten times as quick. A file's name has the data's folder too, so knowing a hash gives nobody another's
+// chunk. While it holds any, it keeps asking the store which folders have been erased, and removes their
+// files.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -33,24 +34,28 @@ class DataCache {
   void read(const Hash& job, const store::DataVersion& data, uint64_t index, const Done& done);
 
  private:
+  using Name = std::pair<Hash, Hash>;  // The data's folder, and the chunk's hash.
   struct File {
-    Hash name;
+    Name name;
     uint64_t bytes = 0;
     std::optional<size_t> fingerprint;
   };
 
   void get(const Hash& job, const store::DataVersion& data, const std::string& hash, Done done);
-  std::optional<std::string> load(const Hash& name, const std::string& hash);
-  void save(const Hash& name, const std::string& bytes);
+  std::optional<std::string> load(const Name& name);
+  void save(const Name& name, const std::string& bytes);
   void add(const File& file);
-  void remove(Hash name);
+  void remove(Name name);
+  void watch_deletions();
+  [[nodiscard]] std::filesystem::path path_of(const Name& name) const;
 
   store::NodeLink& store_;
   std::filesystem::path folder_;
   std::list<File> files_;  // The one that was used last is last.
-  absl::flat_hash_map<Hash, std::list<File>::iterator> by_name_;
-  absl::flat_hash_map<Hash, std::vector<Done>> awaited_;
+  absl::flat_hash_map<Name, std::list<File>::iterator> by_name_;
+  absl::flat_hash_map<Name, std::vector<Done>> awaited_;
   uint64_t bytes_ = 0;
+  bool is_watching_ = false;
 };
 
 }  // namespace lazuli::node

@@ -56,6 +56,7 @@ void run_replica(const ReplicaOptions& options) {
   const auto transport = net::SocketTransport::open({.credential = options.config.credential,
                                                      .listen = options.listen,
                                                      .accept_users = true,
+                                                     .checks_names = true,
                                                      .emulation = options.emulation,
                                                      .stuck_after = net::kServerStuckAfter,
                                                      .advertise = options.advertise});

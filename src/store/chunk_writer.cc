@@ -78,6 +78,7 @@ void ChunkWriter::send(std::string chunk) {
   PutChunk& put = stream_ == Stream::kInput ? *request.mutable_put_input() : *request.mutable_put_result();
   put.set_folder(manifest_.folder());
   put.set_data(std::move(chunk));
+  put.set_index(manifest_.chunks_size() - 1);
   ++queue_->unstored;
   if (queue_->senders == kWindowChunks) return;
   ++queue_->senders;

@@ -205,10 +205,8 @@ void Client::read_data(const DataVersion& data, const std::optional<Hash>& job, 
   impl_->run(impl_->session().read_data(data, job, sink));
 }
 
-void Client::remove_data(const DataVersion& data) {
-  Request request;
-  *request.mutable_data()->mutable_remove() = data;
-  impl_->ask(request);
+bool Client::remove_data(const std::string& name, uint64_t version) {
+  return impl_->run(impl_->session().remove_data(name, version));
 }
 
 JobList Client::list(const JobFilter& filter) { return impl_->run(impl_->session().list(filter)); }
@@ -275,23 +273,21 @@ NodeList Client::nodes() {
   return list;
 }
 
-Usage Client::usage(std::initializer_list<GetUsage::Jobs> kinds) {
+Usage Client::usage(GetUsage::Jobs jobs) {
   Usage sums;
-  for (const GetUsage::Jobs jobs : kinds) {
-    Request request;
-    request.mutable_get_usage()->set_jobs(jobs);
-    for (bool more = true; more;) {
-      const Reply page = impl_->ask(request);
-      for (const auto& [user, part] : page.usage().users()) {
-        Usage::Account& account = (*sums.mutable_users())[user];
-        account.set_jobs(account.jobs() + part.jobs());
-        account.set_cpu_seconds(account.cpu_seconds() + part.cpu_seconds());
-      }
-      sums.mutable_unfinished()->MergeFrom(page.usage().unfinished());
-      if (page.incomplete()) sums.set_is_incomplete(true);
-      request.mutable_get_usage()->set_after(page.next_page());
-      more = page.more();
+  Request request;
+  request.mutable_get_usage()->set_jobs(jobs);
+  for (bool more = true; more;) {
+    const Reply page = impl_->ask(request);
+    for (const auto& [user, part] : page.usage().users()) {
+      Usage::Account& account = (*sums.mutable_users())[user];
+      account.set_jobs(account.jobs() + part.jobs());
+      account.set_cpu_seconds(account.cpu_seconds() + part.cpu_seconds());
     }
+    sums.mutable_unfinished()->MergeFrom(page.usage().unfinished());
+    if (page.incomplete()) sums.set_is_incomplete(true);
+    request.mutable_get_usage()->set_after(page.next_page());
+    more = page.more();
   }
   std::ranges::sort(*sums.mutable_unfinished(), {}, &JobStatus::submitted_unix_ms);
   return sums;

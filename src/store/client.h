@@ -31,7 +31,9 @@ class Interrupted : public Error {
 // Of a submission that was acknowledged.
 struct Receipt {
   std::string key;
-  bool is_repeat = false;  // An earlier submission made the job.
+  std::string repeat_key;    // The --id that names this very job again: see Note [Repeats].
+  bool is_repeat = false;    // An earlier submission made the job.
+  bool is_outdated = false;  // It has other code or data than this one would have got.
 };
 
 struct JobFilter {
@@ -53,6 +55,7 @@ struct JobList {
   // False while a restarted replica has not heard from both of its peers: jobs may then be missing.
   bool complete = true;
   std::set<std::string> users_of_deleted;  // Whose deleted jobs had the filter's key.
+  bool has_forgotten_keys = false;         // Further ones may have had it.
 };
 
 // "queued", "running", "saved", "failed" or "cancelled".
@@ -125,7 +128,8 @@ class Client {
   std::vector<DataVersion> list_data(const std::string& name = {});
   // Gives each piece, checked, as it comes. Through a job that has it, it can be read after its deletion.
   void read_data(const DataVersion& data, const std::optional<Hash>& job, const Sink& sink);
-  void remove_data(const DataVersion& data);
+  // Version 0 means all, with those of puts that may yet land. Returns false if there was none.
+  bool remove_data(const std::string& name, uint64_t version);
 
   // These need the cluster key. add_user returns the identity for Credential::for_user, and revokes any
   // earlier credential of that name.
@@ -136,8 +140,8 @@ class Client {
   void accept_loss();
 
   NodeList nodes();
-  // The sums over jobs of these kinds. The unfinished ones are oldest first.
-  Usage usage(std::initializer_list<GetUsage::Jobs> kinds);
+  // The sums over those jobs. The unfinished ones are oldest first.
+  Usage usage(GetUsage::Jobs jobs);
 
   // Makes the current call, or else the next, throw Interrupted. Safe in a signal handler.
   // A commit that has been sent is awaited, since a cancellation could overtake it.

@@ -61,6 +61,17 @@ Hash program_hash(const Program& program) {
 }
 
 Hash job_id(std::string_view user, const Commit& commit) {
+  if (commit.origin().empty()) return content_of(user, commit);
+  ByteWriter out;
+  // No other id is the hash of bytes that begin so, since a user's name is never empty.
+  out.sized("");
+  out.sized(user);
+  out.sized(commit.key());
+  out.sized(commit.origin());
+  return Hash::of(out.view());
+}
+
+Hash content_of(std::string_view user, const Commit& commit) {
   ByteWriter out;
   out.sized(user);
   out.sized(commit.key());

@@ -40,7 +40,9 @@ inline std::string no_such_job_message(const std::string& name) { return "there 
 inline std::string deleted_job_message(const Hash& id) { return "job " + id.hex() + " has been deleted"; }
 
 Hash program_hash(const Program& program);
-// A function of the user, the key, the program, the arguments and the input's bytes.
+// A function of the user, the key, the program, the arguments, the input's bytes and the data's versions.
+Hash content_of(std::string_view user, const Commit& commit);
+// That, unless the commit has an origin: see Note [Repeats].
 Hash job_id(std::string_view user, const Commit& commit);
 
 // Each throws StoreError (kRefused) if its argument is malformed or past a limit.
@@ -50,6 +52,10 @@ void check_limits(const DataRequest::Put& put);
 
 inline double cpu_seconds_of_all_runs(const Stats& stats) {
   return stats.cpu_seconds() + counter(stats, "earlier_cpu_seconds");
+}
+
+inline double cpu_seconds_of_all_runs(const Lease& lease) {
+  return std::max(lease.cpu_seconds(), lease.spent().cpu_seconds());
 }
 
 }  // namespace lazuli::store

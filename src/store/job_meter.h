@@ -1,8 +1,9 @@
 // Counts what a job has spent against its limits, at its root. One thread.
 //
-// The time limit counts only time in which the job could run. So it leaves out a stop of this process, and a
-// wait for the store to give code or input or to take the result. It also leaves out the turns that the
-// owner's other jobs take, as measured by the nodes on which this one has work.
+// The time limit counts only time in which the job could run. So it leaves out a stop of this process, any
+// time in which its node is out of touch with a majority of the replicas, and a wait for the store to give
+// code or input or to take the result. It also leaves out the turns that the owner's other jobs take, as
+// measured by the nodes on which this one has work.
 #pragma once
 
 #include <optional>

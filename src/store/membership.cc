@@ -58,6 +58,7 @@ Task<> Membership::stay_joined() {
   Duration backoff = kMinBackoff;
   for (size_t tries = 1; !leaving_; ++tries) {
     replica_ = net::Peer::any_at(replicas_[replica]);
+    asked_.insert(replica_);
     state_ = State::kJoining;
     has_list_ = false;
     *request.mutable_join() = measured_;
@@ -97,8 +98,9 @@ Task<bool> Membership::serves(size_t replica) {
 void Membership::on_changes(const net::Peer& from, const MemberChanges& changes) {
   if (from.address != replica_.address || state_ == State::kLost || !(has_list_ || changes.whole())) return;
   // Only now, so that this node is never on no list.
-  if (const net::Peer last = std::exchange(lister_, replica_); last != replica_ && last != net::Peer())
-    send_leave(last);
+  for (const net::Peer& other : std::exchange(asked_, {replica_})) {
+    if (other != replica_) send_leave(other);
+  }
   const State state = changes.is_alone() ? State::kJoinedToLoneReplica : State::kJoined;
   // One that has just joined a lone replica does not move on at once, since all three may be alone.
   const bool is_first = !std::exchange(has_list_, true);

@@ -10,6 +10,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -50,7 +51,7 @@ class Membership {
   std::vector<net::Peer> members_;
   NodeState measured_;
   net::Peer replica_;
-  net::Peer lister_;  // The last replica that sent a whole list.
+  std::set<net::Peer> asked_;  // They may list this node, even if the join seemed to fail.
   State state_ = State::kJoining;
   Future<bool> news_;      // Of a change of the state. It says whether to look for another replica now.
   bool has_list_ = false;  // From replica_.

@@ -17,13 +17,22 @@ namespace {
 constexpr Duration kReportInterval = 250ms;
 // A root whose node gives no counters for this long repeats the last.
 constexpr Duration kLongestSilence = 400ms;
-constexpr Duration kRemainsPatience = 10s;
+constexpr Duration kRemainsPause = 500ms;  // Between tries, for each chunk's worth.
 // For the last timelines of a job that has been stopped.
 constexpr Duration kTracePatience = 3s;
 // A store that is there answers sooner, and input is read ahead.
 constexpr Duration kLateAnswer = 250ms;
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kSnapshotPatience = 2s;
+constexpr Duration kGoneDataInterval = 5s;
+// Of the logs of a job's earlier runs, it keeps this much of the start and of the end.
+constexpr size_t kEarlierLogEndBytes = size_t{32} << 10;
+
+std::string shortened(std::string log) {
+  if (log.size() > 2 * kEarlierLogEndBytes)
+    log.replace(kEarlierLogEndBytes, log.size() - 2 * kEarlierLogEndBytes, "\n[...]\n");
+  return log;
+}
 
 }  // namespace
 
@@ -42,6 +51,8 @@ class NodeLink::Impl {
  private:
   friend class NodeLink;
 
+  // Whether a root's counters show yet if it goes back to a snapshot.
+  enum class Source : uint8_t { kListing, kListed, kChosen };
   struct Root {
     RootOrder order;
     Time started;
@@ -54,12 +65,15 @@ class NodeLink::Impl {
     std::optional<std::string> last_trace;
     std::vector<Incoming> wanting_trace;
     std::string obstacle;
+    Lease earlier;  // What the runs before it have left.
+    Source source = Source::kChosen;
   };
   enum class News : uint8_t { kRunning, kAbandoned, kCrowded };
   using RootPointer = std::shared_ptr<Root>;
 
   void on_request(const Incoming& incoming);
   void run(const net::Peer& replica, const RootOrder& order);
+  static void take_stats(Root& root, const Stats& stats);
   void stop(const Hash& job, const Attempt& order);
   void answer_output(const Incoming& incoming);
   void answer_trace(const Incoming& incoming);
@@ -76,9 +90,12 @@ class NodeLink::Impl {
                 std::string trace);
   Task<> deliver(Hash job, RootPointer root, Outcome outcome);
   Task<> store_outcome(const Hash& job, Root& root, Outcome outcome);
+  Task<> bear_witness();
+  Task<> find_gone_data(Request request, std::function<void(const std::vector<Hash>&)> done);
   Task<> leave_remains(Hash job, RootPointer root);
-  Task<> store_remains(const Hash& job, const Root& root);
+  Task<> store_remains(const Hash& job, const Root& root, Attempt remains);
   [[nodiscard]] bool is_awaited(const Hash& job) const;
+  std::shared_ptr<void> begin_wait(const Hash& job);
   Task<> fetch(Hash job, Request request, std::function<void(std::optional<std::vector<std::string>>)> done);
 
   Task<> commit_snapshot(Hash job, RootPointer root, SnapshotSlot slot,
@@ -96,6 +113,8 @@ class NodeLink::Impl {
   std::map<Hash, RootPointer> roots_;
   std::map<Hash, RootPointer> ended_;   // Until their remains are stored.
   std::multimap<Hash, Time> fetching_;  // By job, since when.
+  std::optional<Hash> last_ended_;      // The job whose outcome the store acknowledged last.
+  std::deque<Hash> to_witness_;         // One task is asking about the first, unless there is none.
   Time measured_at_;
   Duration busy_at_measure_{};
   size_t deliveries_ = 0;
@@ -182,18 +201,25 @@ NodeState NodeLink::Impl::measure() {
 void NodeLink::Impl::run(const net::Peer& replica, const RootOrder& order) {
   const Hash job = Hash::from_bytes(order.job());
   caller_.use(replica.address);
+  const auto earlier = decode<Lease>(order.lease());
+  // Each report repeats the lease, and has the log anyway.
+  Lease lease = earlier;
+  lease.clear_log();
   if (const auto found = roots_.find(job); found != roots_.end()) {
     // The job has come back to a root that was wrongly suspected, which carries on.
     RootOrder& current = found->second->order;
     if (order.attempt() > current.attempt()) {
       current.set_attempt(order.attempt());
-      current.set_lease(order.lease());
+      current.set_lease(lease.SerializeAsString());
     }
     return;
   }
   const Time now = executor_.now();
   const RootPointer root = roots_[job] = std::make_shared<Root>(order, now, now, JobMeter(order, now));
   root->order.clear_executable();
+  root->order.set_lease(lease.SerializeAsString());
+  root->earlier = earlier;
+  root->earlier.set_log(shortened(earlier.log()));
   root->result.emplace(executor_, caller_, ChunkWriter::Stream::kResult, order.job(), ReplicaCaller::kForever,
                        [this, job] {
                          if (running(job)) listener_.on_result_room(job, executor_.now());
@@ -232,10 +258,21 @@ NodeLink::Impl::RootPointer NodeLink::Impl::running(const Hash& job) const {
   return found == roots_.end() || found->second->saving ? nullptr : found->second;
 }
 
+void NodeLink::Impl::take_stats(Root& root, const Stats& stats) {
+  root.stats = stats;
+  if (root.source == Source::kListed) root.source = Source::kChosen;
+}
+
 Stats NodeLink::Impl::totals(const Root& root) const {
   Stats stats = root.stats;
   stats.set_compile_seconds(root.order.compile_seconds());
   stats.set_run_seconds(root.order.earlier_seconds() + seconds(executor_.now() - root.started));
+  auto& more = *stats.mutable_more();
+  if (const double cpu_seconds = cpu_seconds_of_all_runs(root.earlier); cpu_seconds > 0)
+    more["earlier_cpu_seconds"] = cpu_seconds;
+  stats.mutable_log()->insert(0, root.earlier.log());
+  if (root.source != Source::kChosen)
+    more["rollbacks"] = static_cast<double>(root.order.rollbacks() + (root.earlier.goes_back() ? 1 : 0));
   const auto rollbacks =
       static_cast<uint64_t>(counter(stats, "rollbacks", static_cast<double>(root.order.rollbacks())));
   stats.set_restarts(stats.restarts() + root.order.earlier_starts() - rollbacks);
@@ -244,7 +281,7 @@ Stats NodeLink::Impl::totals(const Root& root) const {
 
 void NodeLink::Impl::meter(const Hash& job, Root& root) {
   root.meter.advance(executor_.now(), root.stats.cpu_seconds(), root.progress,
-                     root.result && root.result->has_room() && !is_awaited(job));
+                     root.result && root.result->has_room() && !is_awaited(job) && membership_.is_current());
   if (const auto excess = root.meter.excess(); excess && running(job))
     listener_.on_limit(job, *excess, executor_.now());
 }
@@ -287,7 +324,7 @@ void NodeLink::Impl::conclude(const Hash& job, Outcome::Kind kind, std::string_v
   const RootPointer root = running(job);
   if (!root) return;
   root->saving = true;
-  root->stats = stats;
+  take_stats(*root, stats);
   give_trace(*root, std::move(trace));
   Outcome outcome;
   outcome.set_kind(kind);
@@ -302,12 +339,13 @@ Task<> NodeLink::Impl::deliver(Hash job, RootPointer root, Outcome outcome) {
   const bool stored = co_await succeeds(store_outcome(job, *root, std::move(outcome)));
   roots_.erase(job);
   if (stored) {
+    last_ended_ = job;
     if (is_saved) root->result.reset();
     ended_[job] = root;
     listener_.on_saved(job, executor_.now());
     co_await leave_remains(job, root);
   } else {
-    spdlog::error("the store refused the outcome of job {}", job.hex());
+    spdlog::warn("the store refused the outcome of job {}", job.hex());
   }
   --deliveries_;
 }
@@ -318,8 +356,35 @@ Task<> NodeLink::Impl::store_outcome(const Hash& job, Root& root, Outcome outcom
   *outcome.mutable_stats() = totals(root);
   Request request;
   request.mutable_save()->set_job(bytes_of(job));
+  request.mutable_save()->set_attempt(root.order.attempt());
   *request.mutable_save()->mutable_outcome() = std::move(outcome);
   co_await caller_.call(std::move(request), ReplicaCaller::kForever);
+}
+
+Task<> NodeLink::Impl::bear_witness() {
+  for (; !to_witness_.empty(); to_witness_.pop_front()) {
+    Request request;
+    request.mutable_witness()->set_job(bytes_of(to_witness_.front()));
+    try {
+      const Reply reply = co_await caller_.call(std::move(request), ReplicaCaller::kForever);
+      // Each loss is told once.
+      if (reply.results_may_be_lost() && last_ended_ == to_witness_.front()) last_ended_.reset();
+    } catch (const StoreError& error) {
+      spdlog::info("{}", error.what());
+    }
+  }
+}
+
+Task<> NodeLink::Impl::find_gone_data(Request request, std::function<void(const std::vector<Hash>&)> done) {
+  co_await executor_.sleep(kGoneDataInterval);
+  std::vector<Hash> gone;
+  try {
+    const Reply reply = co_await caller_.call(std::move(request), Duration{});
+    for (const std::string& folder : reply.data()) gone.push_back(Hash::from_bytes(folder));
+  } catch (const StoreError& error) {
+    spdlog::debug("{}", error.what());
+  }
+  done(gone);
 }
 
 Task<> NodeLink::Impl::leave_remains(Hash job, RootPointer root) {
@@ -327,21 +392,35 @@ Task<> NodeLink::Impl::leave_remains(Hash job, RootPointer root) {
   while (!root->last_trace && executor_.now() < start + kTracePatience)
     co_await executor_.sleep(kPollInterval);
   if (!root->last_trace) give_trace(*root, {});
-  co_await succeeds(store_remains(job, *root));
-  while (root->result && root->result->is_sending() && executor_.now() < start + kRemainsPatience)
-    co_await executor_.sleep(kPollInterval);
+  if (root->result && root->result->size_bytes() > 0) {
+    Attempt remains;
+    *remains.mutable_output() = root->result->so_far();
+    co_await store_remains(job, *root, std::move(remains));
+  }
+  if (!root->last_trace.value_or("").empty()) {
+    Attempt remains;
+    remains.set_trace(root->last_trace.value_or(""));
+    co_await store_remains(job, *root, std::move(remains));
+  }
+  while (root->result && root->result->is_sending()) co_await executor_.sleep(kPollInterval);
   ended_.erase(job);
 }
 
-Task<> NodeLink::Impl::store_remains(const Hash& job, const Root& root) {
-  Request request;
-  Attempt& remains = *request.mutable_put_remains();
+// Like a result, they wait for room or for the replicas, unless the job is deleted.
+Task<> NodeLink::Impl::store_remains(const Hash& job, const Root& root, Attempt remains) {
   remains.set_job(bytes_of(job));
   remains.set_attempt(root.order.attempt());
-  remains.set_trace(root.last_trace.value_or(""));
-  if (root.result) *remains.mutable_output() = root.result->so_far();
-  if (remains.trace().empty() && remains.output().size_bytes() == 0) co_return;
-  co_await caller_.call(std::move(request), kRemainsPatience);
+  Request request;
+  *request.mutable_put_remains() = std::move(remains);
+  for (;;
+       co_await executor_.sleep(kRemainsPause * static_cast<int>(1 + request.ByteSizeLong() / kChunkBytes))) {
+    try {
+      co_await caller_.call(request, Duration{});
+      co_return;
+    } catch (const StoreError& error) {
+      if (!error.worth_retrying()) co_return;
+    }
+  }
 }
 
 bool NodeLink::Impl::is_awaited(const Hash& job) const {
@@ -349,10 +428,15 @@ bool NodeLink::Impl::is_awaited(const Hash& job) const {
   return oldest != fetching_.end() && oldest->first == job && executor_.now() - oldest->second >= kLateAnswer;
 }
 
+std::shared_ptr<void> NodeLink::Impl::begin_wait(const Hash& job) {
+  return {this,
+          [entry = fetching_.emplace(job, executor_.now())](Impl* link) { link->fetching_.erase(entry); }};
+}
+
 Task<> NodeLink::Impl::fetch(Hash job, Request request,
                              std::function<void(std::optional<std::vector<std::string>>)> done) {
   std::optional<std::vector<std::string>> data;
-  const auto entry = fetching_.emplace(job, executor_.now());
+  std::shared_ptr<void> wait = begin_wait(job);
   try {
     Reply reply =
         co_await (request.has_get_blocks() ? caller_.call_any(std::move(request))
@@ -362,7 +446,7 @@ Task<> NodeLink::Impl::fetch(Hash job, Request request,
   } catch (const StoreError& error) {
     spdlog::info("{}", error.what());
   }
-  fetching_.erase(entry);
+  wait.reset();
   done(std::move(data));
 }
 
@@ -424,6 +508,12 @@ void NodeLink::on_peer_lost(const net::Peer& peer, Time now) {
   impl_->executor_.set_now(now);
   impl_->membership_.on_peer_lost(peer);
   impl_->rpc_.on_peer_lost(peer);
+  // It may come back with less than it had.
+  if (!impl_->last_ended_ || std::ranges::count(impl_->caller_.replicas(), peer.address) == 0) return;
+  std::deque<Hash>& jobs = impl_->to_witness_;
+  if (jobs.size() > 1) jobs.pop_back();
+  jobs.push_back(*impl_->last_ended_);
+  if (jobs.size() == 1) impl_->executor_.spawn(impl_->bear_witness());
 }
 
 Time NodeLink::step(Time now) { return impl_->executor_.run(now); }
@@ -442,7 +532,7 @@ void NodeLink::leave() {
 
 void NodeLink::report(const Hash& job, const Stats& stats, const Progress& progress) {
   if (const Impl::RootPointer root = impl_->running(job)) {
-    root->stats = stats;
+    Impl::take_stats(*root, stats);
     root->progress = progress;
     // The listener is called only from step().
     impl_->executor_.after({}, [this, job, root] {
@@ -497,9 +587,13 @@ void NodeLink::list_snapshots(const Hash& job, std::function<void(std::vector<Sn
   Request request;
   request.mutable_snapshot()->set_job(bytes_of(job));
   request.mutable_snapshot()->set_list(true);
+  const Impl::RootPointer root = impl_->running(job);
+  if (root) root->source = Impl::Source::kListing;
   impl_->executor_.spawn(impl_->ask_about_snapshots(
       std::move(request), ReplicaCaller::kForever,
-      [done = std::move(done)](const Reply& reply, const std::string& /*refusal*/) {
+      [done = std::move(done), asker = std::weak_ptr(root), wait = share_wait(job)](
+          const Reply& reply, const std::string& /*refusal*/) {
+        if (const Impl::RootPointer same = asker.lock()) same->source = Impl::Source::kListed;
         std::vector<SnapshotSlot> slots;
         for (const std::string& bytes : reply.data()) {
           if (!slots.emplace_back().ParseFromString(bytes)) slots.pop_back();
@@ -521,9 +615,11 @@ void NodeLink::if_snapshots_are_unused(const Hash& job, std::function<void()> ac
   impl_->executor_.spawn(impl_->if_snapshots_are_unused(job, std::move(act)));
 }
 
-bool NodeLink::saving() const { return impl_->deliveries_ > 0; }
+bool NodeLink::saving() const { return impl_->deliveries_ > 0 || !impl_->ended_.empty(); }
 
 bool NodeLink::is_awaited(const Hash& job) const { return impl_->is_awaited(job); }
+
+std::shared_ptr<void> NodeLink::share_wait(const Hash& job) { return impl_->begin_wait(job); }
 
 void NodeLink::read_input(const Hash& job, uint64_t index,
                           std::function<void(std::optional<std::string>)> done) {
@@ -544,6 +640,13 @@ void NodeLink::read_data(const Hash& job, const DataVersion& data, const std::st
     done(found && Hash::of(found->at(0)).view() == hash ? std::optional(std::move(found->at(0)))
                                                         : std::nullopt);
   }));
+}
+
+void NodeLink::find_gone_data(const std::vector<Hash>& folders,
+                              std::function<void(const std::vector<Hash>&)> done) {
+  Request request;
+  for (const Hash& folder : folders) request.mutable_find_gone_data()->add_keys(bytes_of(folder));
+  impl_->executor_.spawn(impl_->find_gone_data(std::move(request), std::move(done)));
 }
 
 void NodeLink::fetch_blocks(const Hash& job, const std::vector<Hash>& hashes,

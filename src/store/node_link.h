@@ -114,17 +114,21 @@ class NodeLink {
   // It works on any node. Calls `act` only if no job will read the files of this one's snapshots again.
   void if_snapshots_are_unused(const Hash& job, std::function<void()> act);
 
-  // Whether any outcome is still on its way. Wait a little for this before exiting.
+  // Whether any outcome or remains are still on their way. Wait a little for this before exiting.
   [[nodiscard]] bool saving() const;
 
   // Whether the store is late with code or input for the job.
   [[nodiscard]] bool is_awaited(const Hash& job) const;
+  // While the result lives, the job waits for the answer to a request that another job has made.
+  [[nodiscard]] std::shared_ptr<void> share_wait(const Hash& job);
   // These two work on any node, and give nothing only if the job or the data no longer exists.
   // Bytes [index * kChunkBytes, (index + 1) * kChunkBytes) of the input: fewer, or none, at its end.
   void read_input(const Hash& job, uint64_t index, std::function<void(std::optional<std::string>)> done);
   // The chunk of stored data with that hash, checked.
   void read_data(const Hash& job, const DataVersion& data, const std::string& hash,
                  std::function<void(std::optional<std::string>)> done);
+  // After a few seconds, tells which of these folders of stored data have been erased. It may miss some.
+  void find_gone_data(const std::vector<Hash>& folders, std::function<void(const std::vector<Hash>&)> done);
   // The blocks of the job's executable with these hashes, in order, or all of them if none is named.
   // The caller checks each against its hash.
   void fetch_blocks(const Hash& job, const std::vector<Hash>& hashes,

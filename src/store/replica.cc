@@ -35,14 +35,14 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
               [this](const Record& record) { dispatcher_.on_left_out(record); }),
       quorum_(rpc_, peers_, vetting_, ledger_, merger_, settings.broken),
       shares_(executor_, ledger_, merger_),
-      roster_(rpc_, peers_),
+      roster_(rpc_, peers_, ledger_),
       code_(rpc_, peers_, quorum_, compiler),
       dispatcher_(rpc_, peers_, ledger_, merger_, quorum_, roster_, code_),
       modules_(ledger_, merger_, quorum_, compiler),
       pushes_(ledger_, quorum_, {quorum_, executor_, random_}, code_, modules_, clock_),
-      users_(executor_, random_, ledger_, merger_, quorum_, dispatcher_, pushes_),
+      users_(executor_, random_, ledger_, merger_, quorum_, dispatcher_, pushes_, data_),
       submissions_(peers_, ledger_, merger_, quorum_, {quorum_, executor_, random_}, code_, dispatcher_,
-                   modules_, shares_, data_),
+                   modules_, shares_, data_, clock_),
       jobs_(executor_, ledger_, merger_, quorum_, dispatcher_, shares_) {}
 
 void Replica::on_message(net::Message message, Time now) {
@@ -129,12 +129,8 @@ Task<Reply> Replica::answer_user(const net::Peer& from, const net::Identity& ide
     case Request::kPutInput:
       co_await submissions_.put_input(identity, *request.mutable_put_input());
       break;
-    case Request::kCommit: {
-      co_await snapshots_.bequeath(identity, request.commit());
-      Reply reply = co_await submissions_.commit(identity, request.commit());
-      ++counters_.submissions;
-      co_return reply;
-    }
+    case Request::kCommit:
+      co_return co_await commit(identity, request.commit());
     case Request::kReadClocks:
       co_return co_await jobs_.read_clocks(request.read_clocks());
     case Request::kSweepUploads:
@@ -168,6 +164,7 @@ Task<Reply> Replica::answer_user(const net::Peer& from, const net::Identity& ide
     case Request::kRemove: {
       const JobRecord job = co_await jobs_.remove(identity, request.remove());
       for (const DataVersion& data : job.data()) co_await succeeds(data_.release(data));
+      if (job.user().empty()) co_await succeeds(data_.release_all());
       break;
     }
     case Request::kPush:
@@ -185,6 +182,23 @@ Task<Reply> Replica::answer_user(const net::Peer& from, const net::Identity& ide
   co_return Reply();
 }
 
+Task<Reply> Replica::commit(const net::Identity& identity, const Commit& request) {
+  check_limits(request);
+  const std::string user = acting_user(identity, request.user());
+  SnapshotService::Slots bequest;
+  if (!request.resumes().empty()) bequest = co_await snapshots_.bequest_for(user, request);
+  const Reply reply = co_await submissions_.commit(identity, request);
+  if (reply.more()) co_return reply;
+  try {
+    if (!bequest.empty() && !co_await snapshots_.bequeath(std::move(bequest), job_id(user, request)))
+      co_return reply_to_go_on();
+  } catch (const StoreError& error) {
+    throw StoreError(StoreError::Kind::kUnknown, error.what());
+  }
+  ++counters_.submissions;
+  co_return reply;
+}
+
 Reply Replica::list_nodes() const {
   Reply reply;
   for (const auto& [node, state] : roster_.nodes()) {
@@ -197,6 +211,28 @@ Reply Replica::list_nodes() const {
   }
   reply.set_results_may_be_lost(loss_alarm_.is_raised());
   return reply;
+}
+
+// After a restore, the store may never have heard of one.
+Reply Replica::find_gone_data(const Keys& folders) {
+  Reply reply;
+  for (const std::string& bytes : folders.keys()) {
+    const Hash folder = Hash::from_bytes(bytes);
+    if (ledger_.has(Kind::kTombstone, folder) ||
+        (merger_.merged() && !ledger_.has(Kind::kUpload, folder) && !ledger_.has(Kind::kDecision, folder)))
+      reply.add_data(bytes);
+  }
+  return reply;
+}
+
+Task<Reply> Replica::hear_witness(Hash job) {
+  const JobView seen = co_await read_job(quorum_, job);
+  Reply reply;
+  if (seen.deleted || seen.outcome) co_return reply;
+  seen.view.require_certain();
+  loss_alarm_.raise();
+  reply.set_results_may_be_lost(true);
+  co_return reply;
 }
 
 Task<Reply> Replica::answer_about_data(const net::Identity& identity, const DataRequest& request) {
@@ -245,11 +281,14 @@ Task<Reply> Replica::answer_member(const net::Peer& from, Request& request) {
       reply.mutable_standing()->set_unix_ms(clock_.unix_ms());
       break;
     case Request::kMerge:
-      co_return merger_.answer_merge(request.merge());
+      reply = merger_.answer_merge(request.merge());
+      reply.mutable_standing()->set_unix_ms(clock_.unix_ms());
+      break;
     case Request::kRecognise:
       co_return kinship_.answer(request.recognise());
     case Request::kLossAlarm:
       loss_alarm_.advance_to(request.loss_alarm());
+      *reply.mutable_note() = ledger_.note();
       break;
     case Request::kCopy:
       co_return merger_.answer_copy(request.copy());
@@ -280,11 +319,15 @@ Task<Reply> Replica::answer_when_serving(Request& request) {
       co_await jobs_.put_result(*request.mutable_put_result());
       break;
     case Request::kSave:
-      co_await settle(quorum_, Hash::from_bytes(request.save().job()), request.save().outcome());
+      co_await jobs_.save(request.save());
       ++counters_.outcomes;
       break;
     case Request::kSnapshot:
       co_return co_await snapshots_.answer(request.snapshot());
+    case Request::kFindGoneData:
+      co_return find_gone_data(request.find_gone_data());
+    case Request::kWitness:
+      co_return co_await hear_witness(Hash::from_bytes(request.witness().job()));
     case Request::kPutRemains:
       co_await jobs_.put_remains(request.put_remains());
       break;

@@ -41,8 +41,11 @@ class Replica : public net::Process {
  private:
   void watch_clock();
   [[nodiscard]] Reply list_nodes() const;
+  Reply find_gone_data(const Keys& folders);
+  Task<Reply> hear_witness(Hash job);
   Task<> handle(Incoming incoming);
   Task<Reply> answer_user(const net::Peer& from, const net::Identity& identity, Request& request);
+  Task<Reply> commit(const net::Identity& identity, const Commit& request);
   Task<Reply> answer_about_data(const net::Identity& identity, const DataRequest& request);
   Task<Reply> answer_member(const net::Peer& from, Request& request);
   Task<Reply> answer_when_serving(Request& request);
@@ -66,12 +69,12 @@ class Replica : public net::Process {
   Dispatcher dispatcher_;
   ModuleService modules_;
   PushService pushes_;
-  UserService users_;
   DataService data_{ledger_, merger_, quorum_, {quorum_, executor_, random_}, clock_};
+  UserService users_;
   SubmitService submissions_;
   JobService jobs_;
   UsageService usage_{ledger_, merger_, jobs_};
-  SnapshotService snapshots_{executor_, ledger_, merger_, quorum_, clock_};
+  SnapshotService snapshots_{executor_, ledger_, merger_, quorum_, shares_, clock_};
 
   std::map<std::string, size_t> user_requests_;  // In hand, by user.
   ReplicaCounters counters_;

@@ -7,6 +7,7 @@
 
 #include "store/encoding.h"
 #include "store/limits.h"
+#include "store/repeats.h"
 
 namespace lazuli::store {
 namespace {
@@ -79,21 +80,7 @@ Task<Reply> Session::ask_with_files(Request& request, Prepare& prepare, const Fi
   }
 }
 
-Task<Hash> Session::submit(Submission submission, std::string user) {
-  Request request;
-  Commit& commit = *request.mutable_commit();
-  *commit.mutable_program() = submission.program;
-  commit.mutable_arguments()->Assign(submission.arguments.begin(), submission.arguments.end());
-  commit.set_first_use_of_key(submission.key.empty());
-  commit.set_key(submission.key.empty() ? fresh_name() : submission.key);
-  *commit.mutable_limits() = submission.limits;
-  commit.set_user(submission.user);
-  commit.set_label(submission.label);
-  check_limits(commit);
-
-  if (user.empty()) user = submission.user.empty() ? kOperator : submission.user;
-  // Users spread over the replicas, and each edit of a program goes to the one that has its blocks cached.
-  caller_.prefer(Hash::of(user + submission.program.sources(0).file_name()).prefix());
+Task<bool> Session::prepare(const Submission& submission, Commit& commit) {
   for (const auto& [name, version] : submission.data)
     *commit.add_data() = co_await find_data(name, version, submission.user);
   Request prepare;
@@ -107,35 +94,97 @@ Task<Hash> Session::submit(Submission submission, std::string user) {
   *commit.mutable_program() = prepare.prepare().program();
   commit.mutable_program()->mutable_sources()->MergeFrom(prepared.pushed_sources());
   commit.set_compile_seconds(prepared.compile_seconds());
+  co_return prepared.uses_input();
+}
+
+// The data may have been deleted since, or the program no longer compile with what has been pushed.
+Task<bool> Session::prepare_repeat(const Submission& submission, std::string user, Commit& commit) {
+  std::exception_ptr refusal;
+  try {
+    co_return co_await prepare(submission, commit);
+  } catch (const StoreError& error) {
+    if (error.worth_retrying() || !commit.is_origin_given()) throw;
+    refusal = std::current_exception();
+  }
+  const Hash id = job_id(user, commit);
+  if (!co_await has_existed(id)) std::rethrow_exception(refusal);
+  Request request;
+  request.mutable_get_job()->set_job(bytes_of(id));
+  const JobRecord job = (co_await ask(request)).job();
+  *commit.mutable_program() = decode<Program>(job.program());
+  if (commit.program().sources(0).text() != submission.program.sources(0).text())
+    std::rethrow_exception(refusal);
+  *commit.mutable_data() = job.data();
+  receipt_.is_outdated = true;
+  uint64_t file_bytes = 0;
+  for (const AttachedFile& file : job.input().files()) file_bytes += file.size_bytes();
+  co_return job.input().size_bytes() > file_bytes;
+}
+
+Task<bool> Session::has_existed(Hash job) {
+  try {
+    co_await status(job);
+  } catch (const StoreError& error) {
+    if (error.what() == no_such_job_message(job.hex())) co_return false;
+    if (error.what() != deleted_job_message(job)) throw;
+  }
+  co_return true;
+}
+
+Task<> Session::choose_origin(std::string user, Commit& commit) {
+  set_origin(commit, user);
+  if (commit.origin().empty() || commit.is_origin_given() || commit.first_use_of_key()) co_return;
+  // Jobs from before release 0.5.0 have none.
+  if (co_await has_existed(content_of(user, commit))) commit.clear_origin();
+}
+
+Task<Hash> Session::submit(Submission submission, std::string user) {
+  receipt_ = {};
+  Request request;
+  Commit& commit = *request.mutable_commit();
+  *commit.mutable_program() = submission.program;
+  commit.mutable_arguments()->Assign(submission.arguments.begin(), submission.arguments.end());
+  commit.set_first_use_of_key(submission.key.empty());
+  set_key(commit, submission.key.empty() ? fresh_name() : submission.key);
+  *commit.mutable_limits() = submission.limits;
+  commit.set_user(submission.user);
+  commit.set_label(submission.label);
+  check_limits(commit);
+
+  if (user.empty()) user = submission.user.empty() ? kOperator : submission.user;
+  // Users spread over the replicas, and each edit of a program goes to the one that has its blocks cached.
+  caller_.prefer(Hash::of(user + submission.program.sources(0).file_name()).prefix());
+  if (!co_await prepare_repeat(submission, user, commit)) submission.read_input = nullptr;
   const std::string nonce = fresh_name();
   commit.mutable_input()->set_folder(nonce);
-  if (!prepared.uses_input()) submission.read_input = nullptr;
   const bool uploads = submission.read_input || !submission.files.empty();
+  const bool is_large = commit.program().ByteSizeLong() > kMaxTailBytes;
   // What was uploaded for nothing would count against the user's share of the disks.
-  bool may_have_chunks = uploads;
+  bool may_have_parts = uploads;
   std::exception_ptr refusal;
   try {
     if (uploads) *commit.mutable_input() = co_await upload(submission, nonce);
-    may_have_chunks = !commit.input().chunks().empty();
+    const bool has_chunks = !commit.input().chunks().empty();
+    may_have_parts = has_chunks || is_large;
+    co_await choose_origin(user, commit);
     const Hash job = job_id(user, commit);
-    const std::string key = commit.key();
     commit.set_unix_ms(date_() / 1ms);
     is_committing_ = true;
     const absl::Cleanup done = [this] { is_committing_ = false; };
-    const Reply reply = co_await send_commit(std::move(request), job);
-    receipt_ = {key, reply.is_repeat()};
-    if (may_have_chunks && reply.is_repeat()) co_await succeeds(discard_upload(nonce));
+    co_await send_commit(std::move(request), job);
+    if (has_chunks && receipt_.is_repeat) co_await succeeds(discard_upload(nonce));
     co_return job;
   } catch (const StoreError& error) {
-    if (!may_have_chunks || error.kind() == StoreError::Kind::kUnknown) throw;
+    if (!may_have_parts || error.kind() == StoreError::Kind::kUnknown) throw;
     refusal = std::current_exception();
   }
   co_await succeeds(discard_upload(nonce));
   std::rethrow_exception(refusal);
 }
 
-Task<Reply> Session::send_commit(Request request, Hash job) {
-  const std::string key = request.commit().key();
+Task<> Session::send_commit(Request request, Hash job) {
+  receipt_.key = request.commit().key();
+  receipt_.repeat_key = repeat_key(request.commit());
   Reply reply;
   try {
     reply = co_await ask(std::move(request));
@@ -143,17 +192,20 @@ Task<Reply> Session::send_commit(Request request, Hash job) {
     if (error.kind() != StoreError::Kind::kUnknown) throw;
     throw StoreError(error.kind(), fmt::format("contact was lost while submitting ({}), so job {} may or may "
                                                "not run: repeat the command with --id {}",
-                                               error.what(), job.hex(), key));
+                                               error.what(), job.hex(), receipt_.repeat_key));
   }
   followed_ = job;
-  co_return reply;
+  receipt_.is_repeat = reply.is_repeat();
+  if (reply.is_outdated()) receipt_.is_outdated = true;
 }
 
 Task<> Session::discard_upload(std::string nonce) {
   Request request;
   request.mutable_discard_upload()->set_name(std::move(nonce));
-  co_await caller_.call(std::move(request), Duration{});
+  return try_briefly(std::move(request));
 }
+
+Task<> Session::try_briefly(Request request) { co_await caller_.call(std::move(request), Duration{}); }
 
 Task<> Session::append(ChunkWriter& writer, const Reader& read) {
   std::string buffer(kChunkBytes / 4, '\0');
@@ -306,6 +358,7 @@ Task<JobList> Session::list(JobFilter filter) {
     list.jobs.insert(list.jobs.end(), page.jobs().begin(), page.jobs().end());
     list.complete = list.complete && !page.incomplete();
     list.users_of_deleted.insert(page.users_of_deleted().begin(), page.users_of_deleted().end());
+    if (page.has_forgotten_keys()) list.has_forgotten_keys = true;
     request.mutable_list_jobs()->set_after(page.next_page());
     more = page.more();
   }

@@ -48,6 +48,7 @@ class Session : public net::Process {
   Task<DataVersion> put(NewData data);
   Task<DataVersion> find_data(std::string name, uint64_t version, std::string user);
   Task<> read_data(DataVersion data, std::optional<Hash> job, Client::Sink sink);
+  Task<bool> remove_data(std::string name, uint64_t version);
   Task<> remove(Hash job);
   Task<size_t> prune(Duration age);
   Task<> sweep_uploads(Duration age);
@@ -59,7 +60,14 @@ class Session : public net::Process {
   Task<> append(ChunkWriter& writer, const Reader& read);
   Task<Manifest> upload(const Submission& submission, std::string nonce);
   Task<> discard_upload(std::string nonce);
-  Task<Reply> send_commit(Request request, Hash job);
+  Task<> try_briefly(Request request);
+  // Gives the commit its data and its whole program. Returns whether that reads its input.
+  Task<bool> prepare(const Submission& submission, Commit& commit);
+  // Likewise. If that is refused, it takes them from the job that a given origin names.
+  Task<bool> prepare_repeat(const Submission& submission, std::string user, Commit& commit);
+  Task<bool> has_existed(Hash job);
+  Task<> choose_origin(std::string user, Commit& commit);
+  Task<> send_commit(Request request, Hash job);
   Task<> fetch_chunk(Hash job, ChunkWriter::Stream stream, uint64_t index, Future<Reply> reply);
   Task<> transfer(Hash job, Request request, Future<Reply> reply);
   // Has several requests under way. If there is a sink, it gets the chunks in their replies, and the tail.

@@ -22,17 +22,19 @@ Task<DataVersion> Session::put(NewData data) {
     } else {
       *put.mutable_manifest() = co_await upload(source, nonce);
     }
-    reply = co_await ask(request);
+    do {
+      put.clear_version();
+      put.set_version((co_await ask(request)).next_number());
+      reply = co_await ask(request);
+    } while (reply.data_versions().empty());
   } catch (const StoreError&) {
     refusal = std::current_exception();
   }
-  if (reply.next_number() == 0) {
-    co_await succeeds(discard_upload(nonce));
-    if (refusal) std::rethrow_exception(refusal);
-  } else {
-    put.set_version(reply.next_number());
-    reply = co_await ask(request);
+  if (refusal || reply.is_repeat()) {
+    request.mutable_data()->set_discard(nonce);
+    co_await succeeds(try_briefly(request));
   }
+  if (refusal) std::rethrow_exception(refusal);
   co_return reply.data_versions(0);
 }
 
@@ -59,6 +61,21 @@ Task<DataVersion> Session::find_data(std::string name, uint64_t version, std::st
   request.mutable_data()->mutable_find()->set_name(std::move(name));
   request.mutable_data()->mutable_find()->set_version(version);
   co_return (co_await ask(std::move(request))).data_versions(0);
+}
+
+Task<bool> Session::remove_data(std::string name, uint64_t version) {
+  Request request;
+  request.mutable_data()->set_list(name);
+  request.mutable_data()->set_lists_pending(true);
+  const Reply listed = co_await ask(request);
+  bool has_found = false;
+  for (const DataVersion& data : listed.data_versions()) {
+    if (data.name() != name || (version != 0 && data.version() != version)) continue;
+    has_found = true;
+    *request.mutable_data()->mutable_remove() = data;
+    co_await ask(request);
+  }
+  co_return has_found;
 }
 
 Task<> Session::read_data(DataVersion data, std::optional<Hash> job, Client::Sink sink) {

@@ -27,7 +27,7 @@ Task<Hash> Session::resume(Hash job, JobLimits limits, std::string key) {
   commit.set_label(old.label());
   commit.set_unix_ms(date_() / 1ms);
   const Hash heir = job_id(old.user(), commit);
-  receipt_ = {commit.key(), false};
+  receipt_ = {};
 
   std::exception_ptr refusal;
   try {
@@ -43,7 +43,7 @@ Task<Hash> Session::resume(Hash job, JobLimits limits, std::string key) {
       put.mutable_put_input()->set_data(chunk.data(0));
       co_await ask(std::move(put));
     }
-    receipt_.is_repeat = (co_await send_commit(std::move(request), heir)).is_repeat();
+    co_await send_commit(std::move(request), heir);
   } catch (const StoreError& error) {
     if (error.kind() == StoreError::Kind::kUnknown) throw;
     refusal = std::current_exception();

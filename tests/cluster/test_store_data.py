@@ -210,6 +210,21 @@ def test_a_node_keeps_its_cache_and_mends_it(replicas, reading):
     wait_for(lambda: replicas.log("node").count("does not match its hash") == 4, "the node to tell of the damage")
 
 
+def test_deleted_data_leaves_a_nodes_cache_with_its_last_job(replicas, reading):
+    def cached():
+        return len(list(replicas.folder.glob("node/**/data-cache/*")))
+
+    for name in ("gone", "kept"):
+        replicas.ok("put", name, "-", input=noise(MIB))
+        replicas.ok("run", "--time-limit=60", "--id", name, *reading(name))
+        replicas.ok("data", "--delete", name)
+    assert cached() == 4
+    replicas.stop("node")
+    replicas.ok("delete", "gone")
+    replicas.node()
+    wait_for(lambda: cached() == 2, "the node to remove the data")
+
+
 def test_wrong_usage_is_refused_at_once(replicas, program):
     main = program(DIGEST)
     for words in (["put", "t"], ["put", "t=1", main], ["put", "t", main, "--job=a"], ["put", "t", "missing"],

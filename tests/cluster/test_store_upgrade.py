@@ -4,19 +4,20 @@ import json
 import re
 import signal
 import sqlite3
+import time
 from contextlib import closing
 from pathlib import Path
 
 import pytest
-from harness import Lazuli
-from replica_set import ReplicaSet
+from harness import Lazuli, wait_for
+from replica_set import ReplicaSet, sql
 
 ALL = (0, 1, 2)
 SAVED, FAILED, QUEUED = "986a05f8bf48868c", "ce9018d91acb4564", "54fde29f969f7b9f"
 
 
-@pytest.mark.parametrize("commit", ["cb4f119", "c0a3d64", "9238bc0"])
-def test_an_old_store_opens_whole(tmp_path, program, commit):
+def old_store(tmp_path, commit):
+    """Three stopped replicas that hold it, Ada's client, and the facts at its top."""
     dump = (Path(__file__).with_name("old_stores") / f"{commit}.sql").read_text()
     facts = dict(re.findall(r"^-- (\w+) = (\w+)$", dump, re.M))
     replicas = ReplicaSet(tmp_path)
@@ -29,9 +30,21 @@ def test_an_old_store_opens_whole(tmp_path, program, commit):
         replicas.data(number).mkdir()
         with closing(sqlite3.connect(replicas.file(number))) as database:
             database.executescript(dump)
+    return replicas, ada, facts
+
+
+@pytest.mark.parametrize("commit", ["cb4f119", "c0a3d64", "9238bc0", "80d3484f"])
+def test_an_old_store_opens_whole(tmp_path, program, commit):
+    replicas, ada, facts = old_store(tmp_path, commit)
     held = replicas.records(0)
     try:
+        for milliseconds in range(0, 200, 10):
+            replicas.replica(0)
+            time.sleep(milliseconds / 1000)
+            replicas.stop(0, how=signal.SIGKILL)
         replicas.up(*ALL)
+        wait_for(lambda: all(sql(replicas.file(number), "PRAGMA user_version") == [(2,)] for number in ALL),
+                 "a version that earlier releases refuse")
         replicas.stop(*ALL, how=signal.SIGKILL)
         replicas.up(*ALL)
         assert replicas.settle() == held
@@ -44,8 +57,31 @@ def test_an_old_store_opens_whole(tmp_path, program, commit):
         assert "deleted" in ada.fails(1, "result", facts["deleted"])
         if "later" in facts:
             assert replicas.ok("result", facts["later"]) == "later\n"
+        if "reader" in facts:
+            reader = program('main = readFile "table" >>= putStr\n')
+            assert ada.submit("--id=reader", "--data=table", reader) == facts["reader"]
+            assert ada.ok("put", "table", "-", input=b"kept\n") == "table=2\n"
+            assert ada.ok("run", "--time-limit=60", "--data=table", reader) == "kept\n"
+            assert ada.ok("result", "--wait", "keeper") == "deleted\n"
+            ada.ok("delete", "keeper")
+            assert not any(key.startswith(b"C") and b"deleted" in value for key, _, _, value in replicas.settle())
         assert ada.ok("run", program("import Rate\nmain = print rate\n")) == "2\n"
         assert json.loads(replicas.ok("user", "list", "--json")) == [
             {"name": "ada", "revoked": False}, {"name": "bob", "revoked": True}]
+    finally:
+        replicas.stop(*replicas.processes, how=signal.SIGKILL)
+
+
+def test_a_key_that_an_earlier_release_forgot_is_not_taken_for_the_start_of_an_id(tmp_path):
+    replicas, ada, _ = old_store(tmp_path, "c0a3d64")
+    try:
+        replicas.up(*ALL)
+        for user in (ada, replicas):
+            assert "at least 16 digits" in user.fails(1, "delete", SAVED[:4])
+        assert ada.ok("result", SAVED) == "0123456789" * 1700
+        replicas.ok("user", "add", "eve", "--output", tmp_path / "eve.toml")
+        eve = Lazuli(LAZULI_CLUSTER=tmp_path / "eve.toml")
+        job = eve.submit("--time-limit=60", tmp_path / "Echo.hs")
+        assert eve.status(job[:4])["id"] == job
     finally:
         replicas.stop(*replicas.processes, how=signal.SIGKILL)

@@ -57,6 +57,7 @@ class Table {
   // Replaces any record with its key, and takes the position after the last.
   virtual void put(const Record& record) = 0;
   virtual void erase(std::string_view prefix) = 0;
+  // The table then has this release's format.
   virtual void set_note(std::string_view note) = 0;
 };
 

@@ -83,13 +83,15 @@ void Ledger::take_name() {
   write_note();
 }
 
-void Ledger::set_note(DiskNote note) {
+Future<Disk::Result> Ledger::set_note(DiskNote note) {
   note_ = std::move(note);
-  write_note();
+  return write_note();
 }
 
 Future<Disk::Result> Ledger::write_note() {
-  return write([](Table&) {});
+  return write([newest = catalog_.newest()](Table& table) {
+    if (has_gone_back(table, newest)) throw Error("{}", kGoneBack);
+  });
 }
 
 const Catalog& Ledger::catalog() const {

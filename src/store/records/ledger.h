@@ -117,7 +117,7 @@ class Ledger {
 
   // Without the format and the name. Every write takes it to the disk, once the folder has the name.
   [[nodiscard]] const DiskNote& note() const { return note_; }
-  void set_note(DiskNote note);
+  Future<Disk::Result> set_note(DiskNote note);
   Future<Disk::Result> write_note();
 
   // For when the replica may have forgotten something, though its disk is sound.

@@ -177,7 +177,7 @@ void Ledger::adopt(Survey found) {
   begin_life();
   if (!has_set_aside_) {
     state_ = is_named_ ? State::kSound : State::kUnnamed;
-    if (is_named_ && !is_named) write_note();
+    if (is_named_ && (!is_named || read_note(note).value().format() != kStoreFormatVersion)) write_note();
     return;
   }
   state_ = State::kSalvaging;

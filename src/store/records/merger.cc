@@ -77,6 +77,12 @@ uint64_t Merger::free_bytes(uint64_t unheard_bytes) const {
   return disks[kReplicas - kMajority];
 }
 
+std::optional<uint64_t> Merger::unix_ms_of(size_t peer) const {
+  const std::optional<Duration>& offset = sources_.at(peer).unix_offset;
+  if (!offset) return std::nullopt;
+  return (rpc_.executor().now().time_since_epoch() + *offset) / 1ms;
+}
+
 void Merger::require_serving() const {
   if (ledger_.state() != Ledger::State::kSound) unavailable("a replica is mending its disk");
   if (!serving()) unavailable("a replica has started, and has not yet merged from a peer");
@@ -114,6 +120,7 @@ void Merger::note_pull(size_t replica, bool complete) {
   if (is_whole()) {
     debts_.clear();
     ledger_.on_merged();
+    loss_alarm_.on_merged();
   }
   if (ledger_.state() != Ledger::State::kSound) return;
 
@@ -198,6 +205,8 @@ Task<> Merger::pull(size_t replica, bool& is_complete) {
     if (life != ledger_.life()) co_return;
     loss_alarm_.hear(replica, page.note());
     source.free_bytes = page.standing().free_bytes();
+    source.unix_offset =
+        std::chrono::milliseconds(page.standing().unix_ms()) - rpc_.executor().now().time_since_epoch();
     co_await merge_page(replica, page);
     if (life != ledger_.life()) co_return;
     *(detour ? detour->cursor : source.cursor).mutable_merged() = page.reached();

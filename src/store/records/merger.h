@@ -57,6 +57,8 @@ class Merger {
   // What a majority of the disks has room for, as last heard. A peer that has not been heard since the start
   // is taken to have `unheard_bytes`.
   [[nodiscard]] uint64_t free_bytes(uint64_t unheard_bytes) const;
+  // About what a peer's clock says now, if it has been heard since the start.
+  [[nodiscard]] std::optional<uint64_t> unix_ms_of(size_t peer) const;
   // Throws StoreError (kUnavailable) unless serving.
   void require_serving() const;
 
@@ -93,6 +95,7 @@ class Merger {
     std::optional<Detour> detour;
     LogPosition heard;  // How far `on_left_out` has been told.
     std::optional<uint64_t> free_bytes;
+    std::optional<Duration> unix_offset;  // As in WallClock.
     std::optional<Future<bool>> resting;
   };
   struct Shortcut {

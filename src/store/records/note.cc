@@ -40,7 +40,7 @@ std::optional<DiskNote> read_note(std::string stored) {
 bool names_cluster(const std::string& stored, const Hash& cluster) {
   const std::optional<DiskNote> note = read_note(stored);
   if (!note) return false;
-  if (note->format() != kStoreFormatVersion) {
+  if (note->format() > kStoreFormatVersion) {
     throw DiskUnusable("the data has format version {}, and this program reads version {}", note->format(),
                        kStoreFormatVersion);
   }
@@ -73,6 +73,9 @@ DiskNote note_on_opening(const std::string& stored, Opened opened, const DiskNot
   }
   if (held.past() != DiskNote::REFILLING) note.set_past(found.past());
   note.set_birth(found.birth());
+  note.set_era(found.era());
+  if (found.has_usual()) *note.mutable_usual() = found.usual();
+  note.set_usual_ms_ago(found.usual_ms_ago());
   *note.mutable_founders() = found.founders();
   return note;
 }

@@ -9,7 +9,9 @@
 
 namespace lazuli::store {
 
-inline constexpr uint32_t kStoreFormatVersion = 1;
+// Every record of an earlier version means the same in this one. So a folder is migrated by raising its
+// version, in the note and in the file's header at once, with the first write after it is known to be ours.
+inline constexpr uint32_t kStoreFormatVersion = 2;
 
 // Nothing if there is none, or more than one bit of it is wrong.
 std::optional<DiskNote> read_note(std::string stored);
@@ -21,7 +23,7 @@ enum class Opened : uint8_t { kWithRecords, kEmpty, kAfterDamage };
 DiskNote note_on_opening(const std::string& stored, Opened opened, const DiskNote& held,
                          std::mt19937_64& random);
 
-// Whether the note names the cluster. Throws DiskUnusable if it names another, or another format.
+// Whether the note names the cluster. Throws DiskUnusable if it names another, or a later format.
 bool names_cluster(const std::string& stored, const Hash& cluster);
 // Makes it so, or throws likewise.
 void name_cluster(Table& table, const Hash& cluster, const DiskNote& note);

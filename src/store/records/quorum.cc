@@ -208,15 +208,35 @@ Task<> Quorum::write_back(const std::vector<Record>& summaries) {
 struct Quorum::Read {
   Future<bool> done;
   uint64_t life = 0;
+  Want want = Want::kCertainty;
+  size_t keys = 0;
   View view;
   size_t failures = 0;
   std::string reason;
+
+  [[nodiscard]] bool needs_no_third() const {
+    const auto has_all = [this](const std::vector<Record>& held) { return held.size() == keys; };
+    if (want == Want::kSummaries) return std::ranges::all_of(view.held, has_all);
+    return want == Want::kCertainty && view.certain() && !view.has_full_disk();
+  }
 };
 
-Task<View> Quorum::read(std::vector<std::string> keys) {
-  const auto read = std::make_shared<Read>(Read{Future<bool>(rpc_.executor()), ledger_.life()});
+Task<View> Quorum::read(std::vector<std::string> keys) { return ask_all(std::move(keys), Want::kCertainty); }
+
+Task<View> Quorum::read_from_all(std::vector<std::string> keys) {
+  return ask_all(std::move(keys), Want::kEveryAnswer);
+}
+
+Task<View> Quorum::read_summaries(std::vector<std::string> keys) {
+  return ask_all(std::move(keys), Want::kSummaries);
+}
+
+Task<View> Quorum::ask_all(std::vector<std::string> keys, Want want) {
+  const auto read =
+      std::make_shared<Read>(Read{Future<bool>(rpc_.executor()), ledger_.life(), want, keys.size()});
   Request request;
   request.mutable_read()->mutable_keys()->Assign(keys.begin(), keys.end());
+  request.mutable_read()->set_wants_summaries(want == Want::kSummaries);
   for (size_t replica = 0; replica < kReplicas; ++replica) {
     rpc_.executor().spawn(await_records(read, call(replica, request)));
   }
@@ -237,7 +257,7 @@ Task<> Quorum::await_records(std::shared_ptr<Read> read, Task<Reply> answer) {
     view.shared.insert(reply.shared().begin(), reply.shared().end());
     std::vector<Record>& held = view.held.emplace_back();
     for (Record& record : *reply.mutable_records()) {
-      if (!is_bulky(kind_of(record.key()))) held.push_back(record);
+      if (!is_bulky(kind_of(record.key())) || read->want == Want::kSummaries) held.push_back(record);
       view.add(std::move(record));
     }
   }
@@ -251,7 +271,7 @@ Task<> Quorum::await_records(std::shared_ptr<Read> read, Task<Reply> answer) {
 
   if (read->failures >= kMajority) co_return read->done.set(false);
   if (view.answers.size() < kMajority) co_return;
-  if ((view.certain() && !view.has_full_disk()) || view.answers.size() + read->failures >= kReplicas) {
+  if (read->needs_no_third() || view.answers.size() + read->failures >= kReplicas) {
     read->done.set(true);
   } else {
     read->done.set_after(kThirdAnswerWait, true);
@@ -278,9 +298,15 @@ Task<Reply> Quorum::answer_write(Records& records) {
 Reply Quorum::answer_read(const Keys& keys) {
   merger_.require_serving();
   Reply reply;
-  for (Record& record : ledger_.get_together({keys.keys().begin(), keys.keys().end()})) {
-    if (ledger_.is_shared(record.key())) reply.add_shared(record.checksum());
-    *reply.add_records() = std::move(record);
+  if (keys.wants_summaries()) {
+    for (const std::string& key : keys.keys()) {
+      if (std::optional<Record> summary = ledger_.summary(key)) *reply.add_records() = std::move(*summary);
+    }
+  } else {
+    for (Record& record : ledger_.get_together({keys.keys().begin(), keys.keys().end()})) {
+      if (ledger_.is_shared(record.key())) reply.add_shared(record.checksum());
+      *reply.add_records() = std::move(record);
+    }
   }
   *reply.mutable_standing() = merger_.standing_for(keys);
   reply.mutable_standing()->set_nearly_full(ledger_.nearly_full());

@@ -23,7 +23,7 @@ namespace lazuli::store {
 struct View {
   std::map<std::string, Record> records;
   std::vector<Standing> answers;
-  // For each answer, the records in it, but for bulky ones.
+  // For each answer, the records in it. Bulky ones are there only as summaries.
   std::vector<std::vector<Record>> held;
   // The checksums of those that are known to have been on two replicas at once.
   std::set<std::string> shared;
@@ -64,6 +64,10 @@ class Quorum {
   Task<> write_back(const std::vector<Record>& summaries);
   // Throws StoreError (kUnavailable).
   Task<View> read(std::vector<std::string> keys);
+  // Likewise, but it waits a moment for the third answer.
+  Task<View> read_from_all(std::vector<std::string> keys);
+  // Likewise, unless two answers have every key. The records have no values.
+  Task<View> read_summaries(std::vector<std::string> keys);
   // For a write-once record: any intact copy, this replica's if it has one. Nothing means that it is
   // certainly absent. Throws StoreError (kUnavailable).
   Task<std::optional<Record>> fetch(std::string key);
@@ -75,11 +79,14 @@ class Quorum {
   Reply answer_read(const Keys& keys);
 
   [[nodiscard]] Rule broken() const { return broken_; }
+  [[nodiscard]] Time now() const { return rpc_.executor().now(); }
 
  private:
   struct Write;
   struct Read;
+  enum class Want : uint8_t { kCertainty, kEveryAnswer, kSummaries };
 
+  Task<View> ask_all(std::vector<std::string> keys, Want want);
   Task<> await_room_for_chunk();
   Task<> await_sync(std::shared_ptr<Write> write, size_t replica, Future<Reply> call);
   Task<> confirm(std::shared_ptr<Write> write, size_t replica, uint32_t round);

@@ -44,6 +44,12 @@ Record make_record(std::string key, uint64_t rank, std::string value) {
   return record;
 }
 
+Record tombstone(const Hash& folder) {
+  JobRecord remains;
+  remains.set_is_upload(true);
+  return make_record(key_of(Kind::kTombstone, folder), 0, remains.SerializeAsString());
+}
+
 bool is_intact(const Record& record) { return record.checksum() == checksum(record).view(); }
 
 bool supersedes(const Record& record, const Record& other) {

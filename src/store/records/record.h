@@ -21,7 +21,7 @@ enum class Kind : char {  // Folder          Suffix            Rank            V
   kLease = 'L',           // job                               attempt, revision   Lease
   kOutcome = 'O',         // job                               Outcome::Kind   Outcome
   kTrace = 'T',           // job                               attempt         bytes
-  kPreview = 'V',         // job                               size in bytes   Manifest, of an unsaved result
+  kPreview = 'V',         // job             see remains.h     size in bytes   Manifest, of an unsaved result
   kSnapshot = 'Z',        // job             a slot            attempt, epoch  Snapshot, until it is deleted
   kChunk = 'C',           // job or upload   the chunk's hash  0               bytes
   kUpload = 'I',          // upload                            condemned       Upload
@@ -63,7 +63,8 @@ inline bool is_bulky(Kind kind) {
 inline bool is_hint(Kind kind) { return kind == Kind::kLease; }
 
 Record make_record(std::string key, uint64_t rank, std::string value);
-inline Record tombstone(const Hash& folder) { return make_record(key_of(Kind::kTombstone, folder), 0, {}); }
+// An upload's.
+Record tombstone(const Hash& folder);
 bool is_intact(const Record& record);
 // Both may be summaries.
 bool supersedes(const Record& record, const Record& other);

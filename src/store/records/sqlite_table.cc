@@ -168,15 +168,22 @@ void SqliteTable::check_version() {
   if (version == 0 && number("SELECT count(*) FROM sqlite_schema") == 0) return create_schema();
   std::optional<DiskNote> noted;
   if (number("SELECT count(*) FROM sqlite_schema WHERE name = 'note'") != 0) noted = read_note(note());
-  const bool looks_damaged = version > kMaxVersion || std::popcount(version ^ kStoreFormatVersion) == 1;
-  if (noted ? noted->format() != kStoreFormatVersion || !looks_damaged : version != 0) {
+  const uint32_t format = noted ? noted->format() : 1;
+  const bool looks_damaged =
+      version < format || version > kMaxVersion || std::popcount(version ^ format) == 1;
+  if (format > kStoreFormatVersion || (version != format && (noted ? !looks_damaged : version != 0))) {
     throw DiskUnusable("{} has format version {}, and this program reads version {}", file_.string(),
-                       noted && looks_damaged ? noted->format() : version, kStoreFormatVersion);
+                       format > kStoreFormatVersion ? format : version, kStoreFormatVersion);
   }
+  if (version == format) return;
   spdlog::warn("{} had lost its format version, which is being put back", file_.string());
+  set_version(format);
+}
+
+void SqliteTable::set_version(uint32_t version) {
   errno = 0;
-  check(sqlite3_exec(database_.get(), fmt::format("PRAGMA user_version = {}", kStoreFormatVersion).c_str(),
-                     nullptr, nullptr, nullptr));
+  check(sqlite3_exec(database_.get(), fmt::format("PRAGMA user_version = {}", version).c_str(), nullptr,
+                     nullptr, nullptr));
 }
 
 void SqliteTable::make_shrinkable() {
@@ -329,6 +336,7 @@ void SqliteTable::erase(std::string_view prefix) {
 
 void SqliteTable::set_note(std::string_view note) {
   query("INSERT OR REPLACE INTO note VALUES (1, ?)", note).run();
+  if (number("PRAGMA user_version") != kStoreFormatVersion) set_version(kStoreFormatVersion);
 }
 
 bool SqliteTable::lags_in_shrinking() {

@@ -73,6 +73,7 @@ class SqliteTable : public Table {
   void hold_room_for_pages();
   void create_schema();
   void check_version();
+  void set_version(uint32_t version);
   void check(int code) const;
 
   [[nodiscard]] std::pair<uint64_t, uint64_t> log_inodes() const;

@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kRememberedRuns = 16;
 // Two sound clocks differ in speed by less than a part in this.
 constexpr int kDrift = 500;
+// While a peer is heard often, this much does not add up either. Time that is lost at once still shows.
+constexpr int kHeardDrift = 10;
 constexpr Duration kSlack = 250ms;
 // An idle replica takes four steps a second.
 constexpr Duration kLeastGap = 500ms;
@@ -143,8 +145,12 @@ bool Vetting::hear(size_t replica, const Greeting& greeting) {
   }
   sighting.last_age_ms = std::max(sighting.last_age_ms, greeting.age_ms());
   const Duration age = std::chrono::milliseconds(greeting.age_ms());
-  if (std::exchange(sighting.run, greeting.run()) != greeting.run() || age > sighting.least_age(now)) {
+  const Duration expected = sighting.least_age(now);
+  if (std::exchange(sighting.run, greeting.run()) != greeting.run()) {
     sighting.age = age;
+    sighting.when = now;
+  } else if (age + kSlack >= expected) {
+    sighting.age = std::max(age, expected - std::min(now - sighting.when, kLeastGap) / kHeardDrift);
     sighting.when = now;
   }
   compare_lists(replica, greeting);

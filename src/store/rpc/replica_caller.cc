@@ -17,6 +17,9 @@ Duration timeout_for(const Request& request) {
   return may_compile ? 30min : 1min;
 }
 
+// See services/mending.h.
+bool may_mend(const Request& request) { return request.has_commit() || request.data().has_put(); }
+
 bool is_change(const Request& request) {
   return request.has_remove() || request.push().version() != 0 || request.add_user().serial() != 0 ||
          request.revoke_user().serial() != 0 || request.data().has_remove() ||
@@ -79,6 +82,11 @@ Task<Reply> ReplicaCaller::call(Request request, Duration patience, const bool* 
   bool was_sent = false;
   std::string reason;
   Duration backoff = kMinBackoff;
+  const auto note_commit = [&] {
+    may_have_committed = true;
+    // That try may still be under way.
+    request.mutable_commit()->clear_first_use_of_key();
+  };
 
   for (size_t tries = 0, replica = current_;; replica = (replica + 1) % replicas_.size()) {
     const net::Peer peer = net::Peer::any_at(replicas_[replica]);
@@ -92,15 +100,15 @@ Task<Reply> ReplicaCaller::call(Request request, Duration patience, const bool* 
       was_sent = true;
       use(peer.address);
       reply = co_await rpc_.call(peer, request, timeout_for(request));
+      while (reply.more() && may_mend(request)) {
+        if (request.has_commit()) note_commit();
+        reply = co_await rpc_.call(peer, request, timeout_for(request));
+      }
       if (!failed(reply)) co_return reply;
     }
 
     const StoreError error = error_of(reply);
-    if (sent && request.has_commit() && error.kind() == StoreError::Kind::kUnknown) {
-      may_have_committed = true;
-      // That try may still be under way.
-      request.mutable_commit()->clear_first_use_of_key();
-    }
+    if (sent && request.has_commit() && error.kind() == StoreError::Kind::kUnknown) note_commit();
     if (sent && request.has_remove() && error.worth_retrying()) request.mutable_remove()->set_is_retry(true);
     // What a replica said tells more than that another is unreachable.
     if (sent || reason.empty() || error.kind() != StoreError::Kind::kUnknown) reason = error.what();

@@ -1,16 +1,16 @@
 // The records of stored data, and how long its chunks stay. One thread. All throw StoreError.
 //
 // Note [Keepers]
-// A version is deleted by marking its record. Once the mark is at a majority, a decision lists its keepers:
-// the jobs and proposals that a majority then has with that data. Once all of those have tombstones at a
-// majority, a further decision lists the next keepers, and so on. The chunks go when a list is empty.
+// A version is deleted by marking its record. Its keepers are the jobs that have it, and the proposals that
+// have it and may yet become jobs. Whoever finds none decides a list of them: it writes a promise at a
+// majority, and then lists those that a majority has. Lists are numbered. The chunks go when one is empty.
 //
-// A commit proposes its job, and then looks. If it finds no mark, or a keeper that is still there, the next
-// list is yet to be made, and will have the job. Otherwise the job does not stand, and never will.
+// A commit proposes its job, and then looks. If it finds no mark, or no promise for the next list, that list
+// is yet to be made, and will have the job. If it finds an empty one, the job does not stand, and never will.
 //
 //              deleted             a list is decided             it is empty
 //     named ------------> marked ---------------------> kept ---------------> gone
-//                            ^---- its jobs are deleted ---'
+//                            ^--- its keepers have gone ---'
 #pragma once
 
 #include "store/records/decision.h"
@@ -31,12 +31,23 @@ class DataKeepers {
 
   // If so, it stays for as long as any job that has been proposed with it by now. If not, it never is again.
   Task<bool> is_kept(DataVersion data);
-  // Erases the chunks, unless it is kept.
+  // Erases the chunks of a deleted version, unless it has a keeper.
   Task<> release(DataVersion data);
+  // By this replica's records.
+  bool keeps(const Hash& job, const DataVersion& data);
 
  private:
-  Task<std::vector<Hash>> keepers_of(const DataVersion& data, uint64_t generation);
-  Task<bool> is_any_left(std::vector<Hash> jobs);
+  struct Lists {
+    uint64_t count = 0;
+    std::vector<Hash> last;
+    [[nodiscard]] bool has_empty() const { return count > 0 && last.empty(); }
+  };
+
+  Task<bool> is_deleted(const DataVersion& data);
+  // Finishes one that has been begun.
+  Task<Lists> read_lists(const DataVersion& data);
+  Task<std::vector<Hash>> decide_list(const DataVersion& data, uint64_t number);
+  std::vector<Hash> keepers_of(const DataVersion& data);
 
   Ledger& ledger_;
   Merger& merger_;

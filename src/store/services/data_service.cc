@@ -1,6 +1,7 @@
 #include "store/services/data_service.h"
 
 #include <algorithm>
+#include <set>
 
 #include "store/services/user_service.h"
 
@@ -13,11 +14,6 @@ bool may_use(const std::string& user, const DataVersion& data) {
 
 [[noreturn]] void reject_unshared(const DataVersion& data) {
   reject("data {}={} belongs to {}, and is not shared", data.name(), data.version(), data.owner());
-}
-
-// Which upload has the number.
-Question question_of(const std::string& name, uint64_t version) {
-  return {data_name_id(fmt::format("{}={}", name, version))};
 }
 
 Reply reply_with(DataVersion data) {
@@ -38,7 +34,11 @@ Task<Reply> DataService::answer(const net::Identity& identity, const DataRequest
     case DataRequest::kFind:
       co_return reply_with(co_await attach(user, request.find(), /*inherits=*/false));
     case DataRequest::kList:
+      if (request.lists_pending()) co_return co_await list_to_remove(identity, request.list());
       co_return co_await list(identity, request.list());
+    case DataRequest::kDiscard:
+      co_await uploads_.withdraw(upload_folder(identity, request.discard()));
+      co_return Reply();
     case DataRequest::kRemove:
       co_await remove(identity, request.remove());
       co_return Reply();
@@ -47,7 +47,7 @@ Task<Reply> DataService::answer(const net::Identity& identity, const DataRequest
   }
 }
 
-Task<std::vector<DataService::Entry>> DataService::entries(std::string name) {
+Task<std::vector<DataService::Entry>> DataService::own_entries(std::string name) {
   if (!co_await merger_.catch_up()) throw_uncertain();
   const uint64_t life = ledger_.life();
   std::vector<Entry> found;
@@ -59,6 +59,11 @@ Task<std::vector<DataService::Entry>> DataService::entries(std::string name) {
   if (ledger_.life() != life) throw_uncertain();
   std::ranges::sort(found, {},
                     [](const Entry& entry) { return std::pair(entry.data.name(), entry.data.version()); });
+  co_return found;
+}
+
+Task<std::vector<DataService::Entry>> DataService::entries(std::string name) {
+  const std::vector<Entry> found = co_await own_entries(std::move(name));
   // A write that failed may have left one here alone.
   for (const Entry& entry : found) {
     if (!ledger_.is_shared(entry.record.key())) co_await quorum_.write(entry.record);
@@ -90,60 +95,6 @@ Task<DataVersion> DataService::attach(std::string user, DataVersion wanted, bool
   co_return entry.data;
 }
 
-Task<Reply> DataService::put(const net::Identity& identity, std::string user, DataRequest::Put request) {
-  check_limits(request);
-  (co_await quorum_.read({})).require_room();
-  const Question ownership{data_name_id(request.name())};
-  std::string owner = user;
-  if (request.has_manifest()) {
-    owner = (co_await decider_.decide(ownership, user)).value();
-  } else if (const std::optional<Record> decided =
-                 co_await quorum_.fetch(key_of(Kind::kDecision, ownership.id))) {
-    owner = decided->value();
-  }
-  if (owner != user) reject("data {} belongs to {}", request.name(), owner);
-  if (!request.has_manifest()) co_return Reply();
-
-  const Hash folder = upload_folder(identity, request.manifest().folder());
-  request.mutable_manifest()->clear_folder();
-  const std::string manifest = request.manifest().SerializeAsString();
-  DataVersion data;
-  data.set_name(request.name());
-  data.set_version(request.version());
-  data.set_folder(bytes_of(folder));
-  data.set_hash(bytes_of(Hash::of(manifest)));
-  data.set_size_bytes(request.manifest().size_bytes());
-  data.set_owner(owner);
-  data.set_is_shared(request.is_shared());
-  data.set_put_unix_ms(clock_.unix_ms());
-  if (request.version() == 0) co_return co_await number(data);
-
-  const Hash question = question_of(data.name(), data.version()).id;
-  const std::optional<Record> numbered = co_await quorum_.fetch(key_of(Kind::kDecision, question));
-  if (!numbered || numbered->value() != data.folder())
-    refuse("version {} of {} has not been reserved", data.version(), data.name());
-  co_await uploads_.stage(identity.user, chunk_record(folder, manifest));
-  co_return reply_with(co_await uploads_.keep_as(data));
-}
-
-Task<Reply> DataService::number(DataVersion data) {
-  const std::vector<Entry> found = co_await entries(data.name());
-  uint64_t version = found.empty() ? 1 : found.back().data.version() + 1;
-  // Putting the newest version again makes no new one, unless an earlier put may yet land above it.
-  if (!found.empty() && !found.back().is_deleted() && found.back().data.hash() == data.hash() &&
-      found.back().data.is_shared() == data.is_shared()) {
-    const std::string next = key_of(Kind::kDecision, question_of(data.name(), version).id);
-    if (!co_await quorum_.fetch(next)) co_return reply_with(found.back().data);
-  }
-  for (;; ++version) {
-    const Question question = question_of(data.name(), version);
-    if (co_await decider_.decide(question, data.folder()) == data.folder()) break;
-  }
-  Reply reply;
-  reply.set_next_number(version);
-  co_return reply;
-}
-
 Task<Reply> DataService::read(const net::Identity& identity, const DataRequest::Read& request) {
   DataVersion data = request.data();
   if (!identity.is_member() && request.job().empty()) {
@@ -171,22 +122,74 @@ Task<Reply> DataService::list(const net::Identity& identity, std::string name) {
   co_return reply;
 }
 
-Task<> DataService::remove(const net::Identity& identity, DataVersion wanted) {
-  const DataVersion data = (co_await look_up(std::move(wanted))).data;
-  if (!identity.is_member() && identity.user != data.owner())
-    reject("data {} belongs to {}", data.name(), data.owner());
-  co_await quorum_.write(data_record(data, kDeletedData));
-  co_await keepers_.release(data);
+Task<Reply> DataService::list_to_remove(const net::Identity& identity, std::string name) {
+  if (!identity.is_member() && identity.user != co_await owner_of(name))
+    co_return co_await list(identity, name);
+  Reply reply;
+  std::set<uint64_t> landed;
+  for (const Entry& entry : co_await own_entries(name)) {
+    landed.insert(entry.data.version());
+    // The mark of a deletion that failed may be here alone.
+    if (!entry.is_deleted()) {
+      *reply.add_data_versions() = entry.data;
+    } else if (!ledger_.is_shared(entry.record.key())) {
+      co_await quorum_.write(entry.record);
+    }
+  }
+  for (uint64_t version = 1;; ++version) {
+    if (landed.contains(version)) continue;
+    const std::optional<DataVersion> pending = co_await numbered(name, version);
+    if (!pending) co_return reply;
+    if (co_await uploads_.may_become(*pending)) *reply.add_data_versions() = *pending;
+  }
 }
 
-Task<> DataService::sweep(const net::Identity& identity) {
+Task<> DataService::remove(const net::Identity& identity, DataVersion wanted) {
+  const std::optional<Record> landed = co_await quorum_.fetch(data_key(wanted));
+  std::optional<DataVersion> data;
+  if (landed) {
+    data = decode<DataVersion>(landed->value());
+  } else {
+    data = co_await numbered(wanted.name(), wanted.version());
+  }
+  if (!data) reject("there is no data {}={}", wanted.name(), wanted.version());
+  if (!identity.is_member() && identity.user != data->owner())
+    reject("data {} belongs to {}", data->name(), data->owner());
+  if (!landed) data = co_await uploads_.withdraw(Hash::from_bytes(data->folder()));
+  if (!data || data_key(*data) != data_key(wanted)) co_return;
+  co_await quorum_.write(data_record(*data, kDeletedData));
+  co_await keepers_.release(*data);
+}
+
+std::vector<DataVersion> DataService::unreleased() {
+  std::vector<DataVersion> found;
   for (const Record& summary : ledger_.scan(prefix_of(Kind::kData))) {
     if (summary.rank() != kDeletedData) continue;
     const auto data = ledger_.get_as<DataVersion>(summary.key());
-    if (data && (identity.is_member() || identity.user == data->owner()) &&
-        !ledger_.has(Kind::kTombstone, Hash::from_bytes(data->folder())))
-      co_await keepers_.release(*data);
+    if (data && !ledger_.has(Kind::kTombstone, Hash::from_bytes(data->folder()))) found.push_back(*data);
   }
+  return found;
+}
+
+Task<> DataService::release_all() {
+  for (const DataVersion& data : unreleased()) co_await keepers_.release(data);
+}
+
+Task<> DataService::sweep(const net::Identity& identity) {
+  std::vector<DataVersion> deleted = unreleased();
+  std::erase_if(deleted, [&](const DataVersion& data) {
+    return !identity.is_member() && identity.user != data.owner();
+  });
+  if (deleted.empty()) co_return;
+  for (const Record& summary : ledger_.scan(prefix_of(Kind::kJobProposal))) {
+    const Hash id = folder_of(summary.key());
+    if (ledger_.has(Kind::kJob, id) ||
+        std::ranges::none_of(deleted, [&](const DataVersion& data) { return keepers_.keeps(id, data); }))
+      continue;
+    if (const auto proposal = ledger_.get_as<JobRecord>(summary.key()))
+      co_await succeeds(uploads_.finish_commit(id, *proposal));
+  }
+  for (const DataVersion& data : deleted) co_await keepers_.release(data);
 }
 
 }  // namespace lazuli::store

@@ -8,6 +8,13 @@
 //
 // The client asks for the number first, so a late copy of either request cannot land above a later put. A
 // sweep that finds an upload kept but not named finishes that. Note [Keepers] says how a version ends.
+//
+// A put is given the highest number that has landed or still may, if that has the same bytes and sharing. It
+// then takes that version through the remaining steps, and mends it from its own upload.
+//
+// Whatever must not be overtaken by a numbered upload decides that upload's fate: so does a deletion of the
+// name, and a change of the user. The put is admitted again once it has its number, and a change of the user
+// is written before it looks for numbers. So the put is refused, or the change finds it.
 #pragma once
 
 #include "store/services/data_records.h"
@@ -24,7 +31,11 @@ class DataService {
   // What a job's record is to say. One that `inherits` has the data from a job that it resumes.
   Task<DataVersion> attach(std::string user, DataVersion wanted, bool inherits);
   Task<> release(DataVersion data) { return keepers_.release(std::move(data)); }
-  // Finishes the asker's deletions that were cut short.
+  // Every put of an earlier credential of the user has then landed, or never will.
+  Task<> end_puts(User user);
+  // As release(), for all deleted versions.
+  Task<> release_all();
+  // Finishes the asker's deletions that were cut short, and the submissions that hold them up.
   Task<> sweep(const net::Identity& identity);
 
  private:
@@ -36,13 +47,23 @@ class DataService {
 
   // By name, and then by version. An empty name means all.
   Task<std::vector<Entry>> entries(std::string name);
+  // Likewise, but one may be on this replica alone.
+  Task<std::vector<Entry>> own_entries(std::string name);
   // Version 0 is the newest that has not been deleted.
   Task<Entry> look_up(DataVersion wanted);
-  Task<Reply> put(const net::Identity& identity, std::string user, DataRequest::Put request);
-  Task<Reply> number(DataVersion data);
   Task<Reply> read(const net::Identity& identity, const DataRequest::Read& request);
   Task<Reply> list(const net::Identity& identity, std::string name);
+  Task<Reply> list_to_remove(const net::Identity& identity, std::string name);
   Task<> remove(const net::Identity& identity, DataVersion wanted);
+  std::vector<DataVersion> unreleased();
+
+  // In data_service_put.cc.
+  Task<Reply> put(const net::Identity& identity, std::string user, DataRequest::Put request);
+  Task<uint64_t> number(Reservation wanted);
+  Task<Reply> publish(const net::Identity& identity, DataVersion data, Manifest manifest);
+  // The version that has the number, whether or not it has landed.
+  Task<std::optional<DataVersion>> numbered(std::string name, uint64_t version);
+  Task<std::string> owner_of(std::string name);
 
   Ledger& ledger_;
   Merger& merger_;

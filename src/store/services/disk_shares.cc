@@ -26,6 +26,12 @@ void DiskShares::require_room(const std::string& user) {
   if (const auto found = users_.find(user); found != users_.end()) check(*found);
 }
 
+void DiskShares::require_room_for_copy(const std::string& user, uint64_t bytes) {
+  if (merger_.free_bytes(UINT64_MAX) < kReserveBytes + bytes) unavailable("{}", kFullMessage);
+  read_page();
+  if (const auto found = users_.find(user); found != users_.end()) check(*found, bytes);
+}
+
 void DiskShares::require_room_for_job(const Hash& job) {
   read_page();
   const auto found = folders_.find(job);
@@ -38,15 +44,16 @@ void DiskShares::require_room_for_job(const Hash& job) {
   }
 }
 
-void DiskShares::check(const Account& account) const {
-  const auto& [user, bytes] = account;
+void DiskShares::check(const Account& account, uint64_t more_bytes) const {
+  const std::string& user = account.first;
+  const uint64_t bytes = account.second + more_bytes;
   if (user == kOperator || bytes <= kReserveBytes) return;
   // A refusal is final, so it must hold whatever room an absent peer has.
-  if (const uint64_t free_bytes = merger_.free_bytes(UINT64_MAX); bytes > free_bytes) {
+  if (const uint64_t free_bytes = merger_.free_bytes(UINT64_MAX) - more_bytes; bytes > free_bytes) {
     refuse(
-        "{} keeps {} MiB in the store, and no user may keep more than is free, which is {} MiB: delete old "
+        "{} {} {} MiB in the store, and no user may keep more than is free, which is {} MiB: delete old "
         "jobs or data",
-        user, bytes >> 20, free_bytes >> 20);
+        user, more_bytes == 0 ? "keeps" : "would keep", bytes >> 20, free_bytes >> 20);
   }
 }
 

@@ -19,6 +19,8 @@ class DiskShares {
 
   // Throws StoreError: kRefused if there is no room.
   void require_room(const std::string& user);
+  // Likewise, as if that much more had been stored for the user.
+  void require_room_for_copy(const std::string& user, uint64_t bytes);
   // Likewise for the owner of a job. But full disks take nobody's result, whoever has filled them, and give
   // no measure of a share. It is then kUnavailable, so that the result waits.
   void require_room_for_job(const Hash& job);
@@ -39,7 +41,7 @@ class DiskShares {
   Task<> read_log();
   // Returns whether more may follow.
   bool read_page();
-  void check(const Account& account) const;
+  void check(const Account& account, uint64_t more_bytes = 0) const;
   void count(const Record& summary);
   void set_owner(Folder& folder, const std::string& user);
   std::string owner_named_by(const Record& summary);

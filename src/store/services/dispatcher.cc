@@ -16,6 +16,36 @@ constexpr double kTolerance = 0.05;
 
 }  // namespace
 
+Stats stats_of(const Lease& lease) {
+  Stats stats;
+  const uint64_t rollbacks = lease.rollbacks() + (lease.goes_back() ? 1 : 0);
+  stats.set_restarts(lease.starts() - 1 - rollbacks);
+  stats.set_run_seconds(lease.earlier_seconds());
+  stats.set_log(lease.log());
+  auto& more = *stats.mutable_more();
+  if (rollbacks > 0) more["rollbacks"] = static_cast<double>(rollbacks);
+  if (const double cpu_seconds = cpu_seconds_of_all_runs(lease); cpu_seconds > 0)
+    more["earlier_cpu_seconds"] = cpu_seconds;
+  return stats;
+}
+
+Stats Dispatcher::Root::stats() const {
+  const bool is_newest = report.has_stats() && cpu_seconds_of_all_runs(report.stats()) >= lease.cpu_seconds();
+  return is_newest ? report.stats() : stats_of(lease);
+}
+
+Lease Dispatcher::Root::renewed_lease() const {
+  Lease renewed = lease;
+  const Stats newest = stats();
+  renewed.set_cpu_seconds(cpu_seconds_of_all_runs(newest));
+  renewed.set_log(newest.log());
+  renewed.set_goes_back(counter(newest, "rollbacks") > static_cast<double>(lease.rollbacks()));
+  if (lease.is_over()) return renewed;
+  renewed.set_earlier_seconds(std::max(lease.earlier_seconds(), report.stats().run_seconds()));
+  if (report.spent().seconds() >= lease.spent().seconds()) *renewed.mutable_spent() = report.spent();
+  return renewed;
+}
+
 Dispatcher::Dispatcher(Rpc& rpc, const Peers& peers, Ledger& ledger, Merger& merger, Quorum& quorum,
                        const Roster& roster, CodeService& code)
     : rpc_(rpc),
@@ -37,11 +67,11 @@ Task<> Dispatcher::load() {
     if (has_ended(id)) continue;
     if (const auto record = ledger_.get_as<JobRecord>(summary.key())) track(id, *record);
   }
-  if (!std::exchange(is_loaded_, true)) note_last_lease();
+  if (!std::exchange(is_loaded_, true) && !ledger_.note().has_usual()) note_last_lease();
   co_return;
 }
 
-// After all three replicas have restarted on an idle cluster, nothing else says which nodes are to come.
+// On an idle cluster whose notes do not have it yet, nothing else says which nodes are to come.
 void Dispatcher::note_last_lease() {
   try {
     const std::vector<Record> leases = ledger_.scan(prefix_of(Kind::kLease));
@@ -80,7 +110,7 @@ Dispatcher::JobPointer Dispatcher::track(const Hash& id, const JobRecord& record
   if (jobs_.empty()) resting_.set(true);
   JobPointer job = jobs_[id] = std::make_shared<Job>(Job{id, record});
   queue_.add(id, record);
-  if (lease && !is_loaded_) before_start_.note(lease->usual(), now());
+  if (lease && !is_loaded_ && !ledger_.note().has_usual()) before_start_.note(lease->usual(), now());
   if (lease) adopt(*job, *lease);
   return job;
 }
@@ -135,7 +165,7 @@ void Dispatcher::begin(Job& job, const Lease& lease) {
 
 // What it loses was not its own doing, and does not count against its limits.
 void Dispatcher::requeue(Job& job, const Progress& progress) {
-  Lease lease = job.root.value().lease;
+  Lease lease = job.root.value().renewed_lease();
   lease.set_is_over(true);
   lease.clear_earlier_seconds();
   lease.clear_spent();
@@ -280,10 +310,12 @@ void Dispatcher::describe(const Hash& id, JobStatus& status) const {
     if (!root && status.state() == RUNNING) return;
     status.set_state(QUEUED);
     status.clear_root();
+    if (root && cpu_seconds_of_all_runs(root->stats()) >= cpu_seconds_of_all_runs(status.stats()))
+      *status.mutable_stats() = stats_of(root->renewed_lease());
     if (queue_.is_waiting(id)) status.mutable_progress()->set_jobs_ahead(queue_.place_of(id));
     status.mutable_progress()->set_awaits_nodes(queue_.awaits_nodes(id));
   } else if (root->report.has_stats() && root->lease.node_name() == status.root()) {
-    *status.mutable_stats() = root->report.stats();
+    *status.mutable_stats() = root->stats();
     *status.mutable_progress() = root->report.progress();
   }
 }

@@ -39,6 +39,9 @@ inline uint64_t rank_of(const Lease& lease) {
   return (2 * lease.attempt() + (lease.is_over() ? 1 : 0)) << kRevisionBits | lease.revision();
 }
 
+// What a lease has kept of its roots' reports.
+Stats stats_of(const Lease& lease);
+
 class Dispatcher {
  public:
   Dispatcher(Rpc& rpc, const Peers& peers, Ledger& ledger, Merger& merger, Quorum& quorum,
@@ -84,6 +87,11 @@ class Dispatcher {
     bool is_displaced = false;      // The cluster had no nodes, likewise.
     Attempt report;
     double told_breadth = 0;
+
+    // From its last report, unless another replica has heard a later one.
+    [[nodiscard]] Stats stats() const;
+    // The lease, with what that report adds.
+    [[nodiscard]] Lease renewed_lease() const;
   };
   struct Job {
     Hash id;
@@ -134,8 +142,10 @@ class Dispatcher {
   Task<bool> reaches_a_node(Job& job);
   Task<bool> root_is_gone(Job& job);
   std::optional<net::Peer> choose_node(Job& job);
+  Task<bool> may_compile_elsewhere(Hash id);
   Task<> assign(Job& job);
   Task<> order_root(Job& job, Lease lease, CodeService::Code code);
+  bool has_snapshot(const Hash& id);
   [[nodiscard]] Lease next_lease(const Job& job) const;
   [[nodiscard]] RootOrder order_for(const Job& job, const Lease& lease, const Bundle& bundle) const;
   Task<> give_up(Job& job, std::string reason);

@@ -9,16 +9,12 @@ namespace {
 constexpr Duration kPatrolInterval = 50ms;
 constexpr Duration kIdlePatrolInterval = 10s;
 constexpr Duration kTurn = 1s;
+constexpr Duration kCompileTimeout = 30min;
 constexpr Duration kRestWithoutNode = 250ms;
 constexpr Duration kLongestWaitForNodes = 30s;
 // What a job has spent is stored once it has grown by this much, so a restart of everything forgets little.
 constexpr double kLeastUnsavedSeconds = 5;
 constexpr double kLeastUnsavedPart = 0.02;
-
-void add_spending(Lease& lease, const Attempt& report) {
-  lease.set_earlier_seconds(std::max(lease.earlier_seconds(), report.stats().run_seconds()));
-  if (report.spent().seconds() >= lease.spent().seconds()) *lease.mutable_spent() = report.spent();
-}
 
 std::string restart_cause(const Lease& lease, const Attempt& report) {
   if (!report.progress().loss().empty()) return report.progress().loss();
@@ -128,11 +124,10 @@ void Dispatcher::store_lease(const Job& job, const Lease& lease) {
 void Dispatcher::save_spending(Job& job) {
   Root& root = job.root.value();
   const double saved = root.lease.earlier_seconds();
-  if (root.report.stats().run_seconds() < saved + std::max(kLeastUnsavedSeconds, kLeastUnsavedPart * saved) ||
-      wait_for_turn(job) > Duration{}) {
-    return;
-  }
-  add_spending(root.lease, root.report);
+  const bool is_last = root.lost || root.report.is_abandoned();
+  const double least = is_last ? 0 : std::max(kLeastUnsavedSeconds, kLeastUnsavedPart * saved);
+  if (root.report.stats().run_seconds() <= saved + least || wait_for_turn(job) > Duration{}) return;
+  root.lease = root.renewed_lease();
   root.lease.set_revision(root.lease.revision() + 1);
   store_lease(job, root.lease);
 }
@@ -202,6 +197,17 @@ std::optional<net::Peer> Dispatcher::choose_node(Job& job) {
   return node;
 }
 
+// A peer may give its compiler more memory, or have the code already. It starts the job in its own turn.
+Task<bool> Dispatcher::may_compile_elsewhere(Hash id) {
+  Request request;
+  request.mutable_get_blocks()->set_job(bytes_of(id));
+  for (const size_t peer : peers_.others()) {
+    const Reply reply = co_await rpc_.call(peers_.peer(peer), request, kCompileTimeout);
+    if (!failed(reply) || error_of(reply).worth_retrying()) co_return true;
+  }
+  co_return false;
+}
+
 Task<> Dispatcher::assign(Job& job) {
   const auto attempt = [&job] { return job.root ? job.root->lease.attempt() : 0; };
   const uint64_t replaced = attempt();
@@ -214,6 +220,10 @@ Task<> Dispatcher::assign(Job& job) {
     compile_error = error.what();
   }
   if (job.ended || attempt() != replaced || !is_needy(job)) co_return;
+  if (!code && co_await may_compile_elsewhere(job.id)) {
+    job.needy_since = now() + static_cast<int>(kReplicas) * kTurn;
+    co_return;
+  }
   if (!code) co_return co_await give_up(job, "the job no longer compiles:\n" + compile_error);
 
   Lease lease = next_lease(job);
@@ -224,6 +234,7 @@ Task<> Dispatcher::assign(Job& job) {
   }
   const std::optional<net::Peer> node = choose_node(job);
   if (!node) co_return;
+  lease.set_goes_back(job.root && has_snapshot(job.id));
   lease.set_node(node->bytes());
   lease.set_node_name(roster_.nodes().at(*node).name());
   co_await order_root(job, std::move(lease), std::move(code));
@@ -258,22 +269,25 @@ Task<> Dispatcher::order_root(Job& job, Lease lease, CodeService::Code code) {
   if (!job.root || job.root->lease.attempt() != lease.attempt()) tell_queue(job);
 }
 
+bool Dispatcher::has_snapshot(const Hash& id) {
+  return std::ranges::any_of(ledger_.scan(key_of(Kind::kSnapshot, id)),
+                             [](const Record& slot) { return slot.value_bytes() > 0; });
+}
+
 Lease Dispatcher::next_lease(const Job& job) const {
   Lease lease;
   if (job.root) {
     const Root& old = *job.root;
-    lease = old.lease;
+    lease = old.renewed_lease();
     lease.clear_revision();
     lease.clear_is_over();
     lease.clear_awaits_nodes();
     lease.set_troubles(lease.troubles() + old.report.progress().troubles());
-    lease.set_rollbacks(
-        std::max(lease.rollbacks(), static_cast<uint64_t>(counter(old.report.stats(), "rollbacks"))));
+    lease.set_rollbacks(lease.rollbacks() + (lease.goes_back() ? 1 : 0));
     if (old.report.progress().is_excused()) lease.set_is_excused(true);
     if (old.report.progress().was_narrow()) lease.set_was_narrow(true);
     if (old.report.progress().needs_frugal_run()) lease.set_is_frugal(true);
     if (old.report.progress().needs_run_in_order()) lease.set_is_in_order(true);
-    if (!old.lease.is_over()) add_spending(lease, old.report);
     const bool was_futile =
         old.heard - old.since < kYoungRoot && counter(old.report.stats(), "snapshots") == 0;
     if (old.seen_alive) lease.set_quick_restarts(was_futile ? lease.quick_restarts() + 1 : 0);
@@ -342,7 +356,7 @@ Task<> Dispatcher::give_up(Job& job, std::string reason) {
   Outcome outcome;
   outcome.set_kind(Outcome::CLUSTER_FAILURE);
   outcome.set_error(std::move(reason));
-  if (job.root) outcome.mutable_stats()->set_restarts(job.root->lease.starts() - 1);
+  if (job.root) *outcome.mutable_stats() = job.root->stats();
   co_await settle(quorum_, job.id, std::move(outcome));
 }
 

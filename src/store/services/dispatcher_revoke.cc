@@ -18,7 +18,7 @@ Task<> Dispatcher::cancel(JobPointer job) {
   Outcome outcome;
   outcome.set_kind(Outcome::CANCELLED);
   outcome.set_error(fmt::format("the credential of {} was revoked", job->record.user()));
-  if (job->root) *outcome.mutable_stats() = job->root->report.stats();
+  if (job->root) *outcome.mutable_stats() = job->root->stats();
   co_await settle(quorum_, job->id, std::move(outcome));
 }
 

@@ -1,5 +1,7 @@
 #include "store/services/job_records.h"
 
+#include "store/services/remains.h"
+
 namespace lazuli::store {
 namespace {
 
@@ -19,6 +21,11 @@ Record chunk_record(const Hash& folder, std::string data) {
   if (data.size() > kChunkBytes) refuse("a chunk has more than {} bytes", kChunkBytes);
   std::string key = key_of(Kind::kChunk, folder, Hash::of(data).view());
   return make_record(std::move(key), 0, std::move(data));
+}
+
+Task<bool> has_tombstone(Quorum& quorum, Hash folder) {
+  const View view = co_await quorum.read({key_of(Kind::kTombstone, folder)});
+  co_return !view.records.empty();
 }
 
 Task<std::string> read_program(Quorum& quorum, const JobRecord& job) {
@@ -53,10 +60,17 @@ Task<> write_back(Quorum& quorum, Hash job, JobView& seen) {
   std::rethrow_exception(failure);
 }
 
-Task<> settle(Quorum& quorum, Hash job, Outcome outcome) {
+Task<> settle(Quorum& quorum, Hash job, Outcome outcome, std::optional<uint64_t> attempt) {
   JobView seen = co_await read_job(quorum, job);
-  if (seen.deleted || seen.outcome) co_await write_back(quorum, job, seen);
-  if (seen.deleted || seen.outcome) co_return;
+  const bool is_result = outcome.kind() == Outcome::SAVED;
+  const auto is_settled = [&] {
+    return seen.deleted || (seen.outcome && (!is_result || seen.outcome->kind() == Outcome::SAVED));
+  };
+  if (is_settled()) co_await write_back(quorum, job, seen);
+  if (is_settled()) co_return;
+  if (outcome.kind() == Outcome::CLUSTER_FAILURE && attempt && seen.lease && seen.lease->attempt() > *attempt)
+    reject("the job has another root");
+  if (!is_result) co_await gather_output(quorum, job);
   if (outcome.root().empty() && seen.lease) outcome.set_root(seen.lease->node_name());
   co_await quorum.write(make_record(key_of(Kind::kOutcome, job), outcome.kind(), encode_alike(outcome)));
 }

@@ -24,6 +24,9 @@ inline std::optional<Hash> upload_of(const JobRecord& job) {
 
 Record chunk_record(const Hash& folder, std::string data);
 
+// By the best of two answers.
+Task<bool> has_tombstone(Quorum& quorum, Hash folder);
+
 // A serialised Program.
 Task<std::string> read_program(Quorum& quorum, const JobRecord& job);
 
@@ -36,7 +39,8 @@ Task<JobView> read_job(Quorum& quorum, Hash job);
 Task<> write_back(Quorum& quorum, Hash job, JobView& seen);
 
 // Stores the outcome at a majority, unless the job is seen to have one: then that is stored there instead.
-// Two that race are both stored, and the higher rank stays.
-Task<> settle(Quorum& quorum, Hash job, Outcome outcome);
+// Two that race are both stored, and the higher rank stays. So a result is stored in any case. A root gives
+// its `attempt`, since one that has been replaced may not fail the job for the cluster's reasons.
+Task<> settle(Quorum& quorum, Hash job, Outcome outcome, std::optional<uint64_t> attempt = {});
 
 }  // namespace lazuli::store

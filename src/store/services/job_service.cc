@@ -1,5 +1,8 @@
 #include "store/services/job_service.h"
 
+#include "store/services/mending.h"
+#include "store/services/remains.h"
+
 namespace lazuli::store {
 namespace {
 
@@ -67,11 +70,15 @@ JobStatus JobService::status_of(const Hash& id, const JobRecord& job, const std:
   } else if (lease) {
     status.set_state(RUNNING);
     status.set_root(lease->node_name());
-    status.mutable_stats()->set_restarts(lease->starts() - 1 - lease->rollbacks());
+    *status.mutable_stats() = stats_of(*lease);
   }
-  if (const std::optional<Record> preview = ledger_.summary(key_of(Kind::kPreview, id));
-      preview && outcome && outcome->kind() != Outcome::SAVED)
-    status.mutable_progress()->set_result_bytes(preview->rank());
+  if (outcome && outcome->kind() != Outcome::SAVED) {
+    const auto bytes_in = [&](const std::string& key) {
+      return ledger_.summary(key).value_or(Record()).rank();
+    };
+    status.mutable_progress()->set_result_bytes(
+        std::max(bytes_in(key_of(Kind::kPreview, id)), bytes_in(gathered_key(id))));
+  }
   if (!outcome) dispatcher_.describe(id, status);
   status.mutable_stats()->set_compile_seconds(job.compile_seconds());
   return status;
@@ -97,7 +104,14 @@ Task<Reply> JobService::status(const net::Identity& identity, const GetStatus& r
     if (seen.outcome) co_return report(id, seen, true);
   }
   if (request.linger()) co_await dispatcher_.await_end(id, kLinger);
-  co_return report(id, co_await look_up(identity, id, request.followed()), request.linger());
+  Reply reply = report(id, co_await look_up(identity, id, request.followed()), request.linger());
+  if (JobStatus& status = *reply.mutable_jobs(0); is_finished(status.state()) && status.state() != SAVED) {
+    // This replica may have had no room for them.
+    const View previews = co_await quorum_.read({key_of(Kind::kPreview, id), gathered_key(id)});
+    for (const auto& [key, preview] : previews.records)
+      status.mutable_progress()->set_result_bytes(std::max(status.progress().result_bytes(), preview.rank()));
+  }
+  co_return reply;
 }
 
 Task<Reply> JobService::list(const net::Identity& identity, const Page& page) {
@@ -117,6 +131,7 @@ Task<Reply> JobService::list(const net::Identity& identity, const Page& page) {
         reply.add_users_of_deleted(deleted->user());
       }
     }
+    reply.set_has_forgotten_keys(keys_.has_forgotten_keys(identity));
     std::ranges::sort(summaries, {}, [](const Record& summary) { return summary.key(); });
   }
   std::vector<Record> unshared;
@@ -221,10 +236,20 @@ Task<> JobService::put_result(PutChunk& request) {
     failure.set_kind(Outcome::CLUSTER_FAILURE);
     failure.set_error(fmt::format("out of disk: {}", error.what()));
   }
-  if (failure.error().empty())
-    co_return co_await quorum_.write(chunk_record(id, std::move(*request.mutable_data())));
+  if (failure.error().empty()) {
+    std::vector<Record> records;
+    records.push_back(chunk_record(id, std::move(*request.mutable_data())));
+    records.push_back(place_record(records.front(), request.index()));
+    co_return co_await quorum_.write(std::move(records));
+  }
   co_await settle(quorum_, id, failure);
   refuse("{}", failure.error());
+}
+
+Task<> JobService::save(const Save& request) {
+  if (co_await has_lost_chunks(quorum_, request.outcome().result()))
+    reject("a part of the result has been lost");
+  co_await settle(quorum_, Hash::from_bytes(request.job()), request.outcome(), request.attempt());
 }
 
 Task<> JobService::put_remains(const Attempt& remains) {
@@ -253,20 +278,30 @@ Task<Reply> JobService::result_chunk(const net::Identity& identity, const GetChu
   co_return co_await chunk_of(outcome->result(), request.index());
 }
 
-// A root answers for its job until it has stored what remains of it, so it is asked first.
+// A root answers for its job until it has stored what remains of it, so it is asked before that is read.
 Task<Reply> JobService::unsaved_output(const JobView& seen, const GetOutput& request) {
-  const std::string key = key_of(Kind::kPreview, Hash::from_bytes(request.job()));
+  const Hash id = Hash::from_bytes(request.job());
+  const std::string key = key_of(Kind::kPreview, id);
+  Reply stored;
+  const auto suffices = [&](const std::optional<Record>& preview) {
+    if (!preview || preview->rank() <= request.offset()) return false;
+    *stored.mutable_result() = decode<Manifest>(preview->value());
+    return true;
+  };
+  if (suffices(ledger_.get(gathered_key(id)))) co_return stored;
   if (seen.lease && !ledger_.summary(key)) {
     Request peek;
     *peek.mutable_peek_output() = request;
     Reply reply = co_await dispatcher_.ask_root(*seen.lease, peek);
     if (reply.running()) co_return reply;
   }
-  Reply reply;
-  if (!seen.outcome) co_return reply;
-  if (const std::optional<Record> preview = co_await quorum_.fetch(key))
-    *reply.mutable_result() = decode<Manifest>(preview->value());
-  co_return reply;
+  if (!seen.outcome) co_return stored;
+  if (suffices(co_await quorum_.fetch(key))) co_return stored;
+  const View gathered = co_await quorum_.read({gathered_key(id)});
+  if (!gathered.records.empty() && suffices(gathered.records.begin()->second)) co_return stored;
+  // More may have come since the outcome, or there may have been no room then.
+  *stored.mutable_result() = co_await gather_output(quorum_, id);
+  co_return stored;
 }
 
 Task<Reply> JobService::output(const net::Identity& identity, const GetOutput& request) {

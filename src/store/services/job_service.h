@@ -42,6 +42,8 @@ class JobService {
   Task<Reply> input_chunk(const GetChunk& request);
   // Fails the job instead, if its user has no room.
   Task<> put_result(PutChunk& request);
+  // Refuses a result whose chunks have been lost, so that the job runs again.
+  Task<> save(const Save& request);
   Task<> put_remains(const Attempt& remains);
 
   [[nodiscard]] JobStatus status_of(const Hash& id, const JobRecord& job, const std::optional<Lease>& lease,

@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kPageRecords = 1024;
 constexpr size_t kPageBytes = size_t{4} << 20;
 constexpr Duration kPagePause = 1ms;
+// Up to release 0.3.0 a serial was a time in milliseconds, and they only grow. Later ones begin far lower.
+constexpr uint64_t kLeastOldSerial = uint64_t{1} << 36;
 
 // Returns nothing if the job's program is gone, since its id can then not be worked out.
 Task<std::optional<Commit>> commit_of(Quorum& quorum, const JobRecord& job) {
@@ -33,11 +35,30 @@ void KeyIndex::add(const std::string& key, const Hash& id) {
   if (std::ranges::find(ids, id) == ids.end()) ids.push_back(id);
 }
 
+void KeyIndex::note_tombstone(const Hash& id, const JobRecord& remains) {
+  if (remains.is_upload()) return;
+  if (remains.user().empty()) empty_tombstones_.insert(id);
+  if (!remains.user().empty() && remains.key().empty()) users_of_keyless_.insert(remains.user());
+  if (!remains.has_input()) return;
+  const Hash upload = Hash::from_bytes(remains.input().folder());
+  const std::optional<Record> summary = ledger_.summary(key_of(Kind::kTombstone, upload));
+  if (summary && summary->value_bytes() == 0) uploads_.insert(upload);
+}
+
+bool KeyIndex::has_forgotten_keys(const net::Identity& asker) const {
+  const bool has_unknown_users = !std::ranges::includes(uploads_, empty_tombstones_);
+  if (asker.is_member()) return has_unknown_users || !users_of_keyless_.empty();
+  return (has_unknown_users && asker.serial >= kLeastOldSerial) || users_of_keyless_.contains(asker.user);
+}
+
 bool KeyIndex::read_page() {
   if (std::exchange(life_, ledger_.life()) != ledger_.life()) {
     position_ = 0;
     jobs_.clear();
     keyless_.clear();
+    users_of_keyless_.clear();
+    empty_tombstones_.clear();
+    uploads_.clear();
   }
   const std::vector<Record> page = ledger_.log(position_, kPageRecords);
   for (const Record& summary : page) {
@@ -47,6 +68,7 @@ bool KeyIndex::read_page() {
         const Hash id = folder_of(summary.key());
         add(job->key(), id);
         if (kind == Kind::kJob && job->key().empty()) keyless_[id] = job->user();
+        if (kind == Kind::kTombstone) note_tombstone(id, *job);
       }
     }
     position_ = summary.position();

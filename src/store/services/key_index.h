@@ -2,11 +2,15 @@
 //
 // Releases up to 0.2.0 did not store a job's key. But the id is a hash of the key and of what was stored, so
 // each look-up tries its key on those jobs. A key that fits is added to the job's record.
+//
+// The key is gone for good if such a job was deleted before that, or if release 0.3.0 or an earlier one
+// deleted the job. Their tombstones are empty, as those of uploads were until 0.5.0, and name no user either.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,10 +26,13 @@ class KeyIndex {
   // Summaries of the records, or else the tombstones, of the jobs with the key. They include all of the
   // asker's that this replica had at the call, and may include others'. Throws StoreError.
   Task<std::vector<Record>> find(const net::Identity& asker, std::string key);
+  // After find(): whether a deleted job of the asker's may have had a key that is gone.
+  [[nodiscard]] bool has_forgotten_keys(const net::Identity& asker) const;
 
  private:
   // Returns whether more may follow.
   bool read_page();
+  void note_tombstone(const Hash& id, const JobRecord& remains);
   void add(const std::string& key, const Hash& id);
   Task<> try_on_keyless(const net::Identity& asker, const std::string& key);
 
@@ -36,6 +43,9 @@ class KeyIndex {
   uint64_t position_ = 0;
   absl::flat_hash_map<std::string, std::vector<Hash>> jobs_;  // Some have been deleted.
   std::map<Hash, std::string> keyless_;                       // With their users.
+  std::set<std::string> users_of_keyless_;                    // Of those that have been deleted.
+  std::set<Hash> empty_tombstones_;
+  std::set<Hash> uploads_;  // Those of them that a job's tombstone names.
 };
 
 }  // namespace lazuli::store

@@ -162,8 +162,10 @@ Task<Reply> PushService::reserve(const std::vector<ModuleRecord>& modules) {
   }
   Reply reply;
   if (unchanged.size() == modules.size()) {
-    co_await quorum_.write(record_of(unchanged.back()));
-    for (const ModuleRecord& module : unchanged) *reply.add_modules() = module.version();
+    for (const ModuleRecord& module : unchanged) {
+      co_await quorum_.write(record_of(module));
+      *reply.add_modules() = module.version();
+    }
     co_return reply;
   }
   for (size_t i = 0; i < modules.size(); ++i) {

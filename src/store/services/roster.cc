@@ -13,6 +13,7 @@ constexpr Duration kGrace = 3s;
 // For which a dead node can stay listed, with room to spare.
 constexpr Duration kLongestOverlap = 10s;
 constexpr Duration kProbeInterval = 2s;
+constexpr Duration kNotedAbsence = 20s;  // The note has it in steps of this.
 constexpr Duration kGatherForEachNode = 200us;
 
 std::string packed_difference(const Roster::Nodes& nodes, const Roster::Nodes& except) {
@@ -25,7 +26,21 @@ std::string packed_difference(const Roster::Nodes& nodes, const Roster::Nodes& e
 
 }  // namespace
 
-Roster::Roster(Rpc& rpc, const Peers& peers) : rpc_(rpc), peers_(peers) { rpc_.executor().spawn(repeat()); }
+Roster::Roster(Rpc& rpc, const Peers& peers, Ledger& ledger) : rpc_(rpc), peers_(peers), ledger_(ledger) {
+  rpc_.executor().spawn(repeat());
+}
+
+void Roster::keep_in_note() {
+  const Capacity usual = usual_capacity();
+  const uint64_t ms_ago =
+      usual_.absence(rpc_.executor().now(), capacity_) / kNotedAbsence * kNotedAbsence / 1ms;
+  DiskNote note = ledger_.note();
+  if (ms_ago == note.usual_ms_ago() && usual.SerializeAsString() == note.usual().SerializeAsString()) return;
+  if (ledger_.state() != Ledger::State::kSound || ledger_.room() == Room::kLast) return;
+  *note.mutable_usual() = usual;
+  note.set_usual_ms_ago(ms_ago);
+  ledger_.set_note(std::move(note));
+}
 
 void Roster::join(const net::Peer& node, const NodeState& state) {
   own_[node] = {state, net::Watch(rpc_.transport(), node)};
@@ -129,9 +144,12 @@ Task<> Roster::probe(net::Peer node) {
 
 Task<> Roster::repeat() {
   for (Reported& reported : reported_) reported.heard = rpc_.executor().now();
+  usual_.note(ledger_.note().usual(),
+              rpc_.executor().now() - std::chrono::milliseconds(ledger_.note().usual_ms_ago()));
   while (true) {
     co_await rpc_.executor().sleep(kRepeatInterval);
     capacity_ = measure();  // With time alone it only grows.
+    keep_in_note();
     tell_peers();
     std::erase_if(probed_, [this](const net::Peer& node) { return !all_.contains(node); });
     for (const Member& member : reported_.at((peers_.self() + 1) % kReplicas).members.members()) {
@@ -177,6 +195,7 @@ void Roster::publish() {
   std::erase_if(listed_at_, [this](const auto& entry) { return !all_.contains(entry.first); });
   for (const auto& [node, state] : all_) listed_at_.try_emplace(node, rpc_.executor().now());
   usual_.note(std::exchange(capacity_, measure()), rpc_.executor().now());
+  keep_in_note();
 
   for (auto& [node, own] : own_) {
     if (!std::exchange(own.has_list, true)) {

@@ -19,6 +19,7 @@
 #include <set>
 #include <string>
 
+#include "store/records/ledger.h"
 #include "store/records/peers.h"
 #include "store/rpc/rpc.h"
 #include "store/services/usual_capacity.h"
@@ -29,7 +30,7 @@ class Roster {
  public:
   using Nodes = std::map<net::Peer, NodeState>;
 
-  Roster(Rpc& rpc, const Peers& peers);
+  Roster(Rpc& rpc, const Peers& peers, Ledger& ledger);
 
   [[nodiscard]] const Nodes& nodes() const { return all_; }
   [[nodiscard]] Capacity capacity() const { return capacity_; }
@@ -60,11 +61,13 @@ class Roster {
   [[nodiscard]] Capacity measure() const;
   Task<> repeat();
   Task<> probe(net::Peer node);
+  void keep_in_note();
   void publish_soon();
   void publish();
 
   Rpc& rpc_;
   const Peers& peers_;
+  Ledger& ledger_;
   std::map<net::Peer, Own> own_;
   std::array<Reported, kReplicas> reported_;
   Nodes all_;                            // As last published.

@@ -7,14 +7,14 @@
 #include "store/records/ledger.h"
 #include "store/records/merger.h"
 #include "store/services/job_records.h"
-#include "store/services/user_service.h"
+#include "store/services/mending.h"
+#include "store/services/remains.h"
 
 namespace lazuli::store {
 namespace {
 
-constexpr uint32_t kSlots = 2;
 // The rank of a further record is when the job was first seen to have stopped.
-constexpr uint32_t kStopMark = kSlots;
+constexpr uint32_t kStopMark = kSnapshotSlots;
 constexpr uint64_t kDeletedRank = INT64_MAX;
 constexpr int kEpochBits = 32;
 
@@ -24,12 +24,6 @@ constexpr Duration kStoppedLife = 7 * 24h;
 // Snapshots take at most one part in this of what is free, and leave results this much in any case.
 constexpr uint64_t kFreeParts = 4;
 constexpr uint64_t kLeastFreeBytes = 2 * kReserveBytes;
-
-std::string slot_key(const Hash& job, uint32_t number) {
-  Hash suffix;
-  suffix.bytes[0] = number;
-  return key_of(Kind::kSnapshot, job, suffix.view());
-}
 
 Record record_of(const Hash& job, const SnapshotSlot& slot) {
   return make_record(slot_key(job, slot.number()), slot.rank(), slot.snapshot().SerializeAsString());
@@ -51,8 +45,8 @@ bool is_same_work(const JobRecord& job, const Commit& commit) {
 }  // namespace
 
 SnapshotService::SnapshotService(Executor& executor, Ledger& ledger, const Merger& merger, Quorum& quorum,
-                                 const WallClock& clock)
-    : executor_(executor), ledger_(ledger), merger_(merger), quorum_(quorum), clock_(clock) {
+                                 DiskShares& shares, const WallClock& clock)
+    : executor_(executor), ledger_(ledger), merger_(merger), quorum_(quorum), shares_(shares), clock_(clock) {
   executor_.spawn(sweep_forever());
 }
 
@@ -61,14 +55,14 @@ Task<Reply> SnapshotService::answer(const SnapshotRequest& request) {
   Reply reply;
   if (request.has_commit()) co_await commit(job, request.commit());
   if (request.list()) {
-    for (const SnapshotSlot& slot : co_await list(job)) reply.add_data(slot.SerializeAsString());
+    for (const SnapshotSlot& slot : co_await list_for_root(job)) reply.add_data(slot.SerializeAsString());
   }
   if (request.is_folder_unused()) reply.set_is_unused(is_folder_unused(job));
   co_return reply;
 }
 
 Task<> SnapshotService::commit(Hash job, SnapshotSlot slot) {
-  if (slot.number() >= kSlots || slot.rank() >= kDeletedRank) refuse("a snapshot is malformed");
+  if (slot.number() >= kSnapshotSlots || slot.rank() >= kDeletedRank) refuse("a snapshot is malformed");
   if (ledger_.has(Kind::kOutcome, job) || ledger_.has(Kind::kTombstone, job)) reject("the job has ended");
   const auto lease = ledger_.get_as<Lease>(key_of(Kind::kLease, job));
   if (lease && lease->attempt() > slot.rank() >> kEpochBits) reject("the job has another root");
@@ -80,58 +74,72 @@ Task<> SnapshotService::commit(Hash job, SnapshotSlot slot) {
   co_await quorum_.write(std::move(record));
 }
 
-Task<std::vector<SnapshotSlot>> SnapshotService::list(Hash job) {
-  std::vector<SnapshotSlot> slots;
-  for (uint32_t number = 0; number < kSlots; ++number) {
-    const View view = co_await quorum_.read({slot_key(job, number)});
+Task<SnapshotService::Slots> SnapshotService::list(Hash job, bool must_be_sure) {
+  Slots slots;
+  bool is_sure = true;
+  for (uint32_t number = 0; number < kSnapshotSlots; ++number) {
+    const View view = co_await quorum_.read_from_all({slot_key(job, number)});
     const auto found = view.records.find(slot_key(job, number));
+    // No merge makes up for one that a replica had no room for.
+    if (found == view.records.end() && view.answers.size() < kReplicas) is_sure = false;
     SnapshotSlot slot;
     if (found == view.records.end() || found->second.value().empty() ||
         !slot.mutable_snapshot()->ParseFromString(found->second.value()))
       continue;
+    if (co_await has_lost_chunks(quorum_, slot.snapshot().output())) continue;
     slot.set_number(number);
     slot.set_rank(found->second.rank());
     slots.push_back(std::move(slot));
   }
+  if (slots.empty() && must_be_sure && !is_sure)
+    unavailable("only the replica that is away can say whether job {} has a snapshot", job.hex());
   std::ranges::sort(slots, std::greater{}, &SnapshotSlot::rank);
   co_return slots;
 }
 
-Task<> SnapshotService::bequeath(const net::Identity& identity, const Commit& commit) {
-  if (commit.resumes().empty()) co_return;
-  check_limits(commit);
-  const std::string user = acting_user(identity, commit.user());
-  const Hash heir = job_id(user, commit);
+Task<SnapshotService::Slots> SnapshotService::list_for_root(Hash job) {
+  if (Slots slots = co_await list(job); !slots.empty()) co_return slots;
+  const std::optional<Record> record = co_await quorum_.fetch(key_of(Kind::kJob, job));
+  const std::string resumed = record ? decode<JobRecord>(record->value()).resumes() : std::string();
+  if (resumed.empty()) co_return Slots();
+  Slots bequest = co_await list(Hash::from_bytes(resumed));
+  if (!co_await bequeath(std::move(bequest), job)) unavailable("the job's output is still being copied");
+  co_return co_await list(job);
+}
+
+Task<SnapshotService::Slots> SnapshotService::bequest_for(std::string user, const Commit& commit) {
   const Hash job = Hash::from_bytes(commit.resumes());
-  // An earlier try has made it.
-  if (const JobView made = co_await read_job(quorum_, heir); made.job || made.deleted) co_return;
+  const JobView made = co_await read_job(quorum_, job_id(user, commit));
+  if (made.deleted || made.outcome || (made.job && made.job->resumes() != job.view())) co_return Slots();
+  // An earlier try may have been cut short.
+  if (made.job) co_return co_await list(job);
 
   const JobView seen = co_await read_job(quorum_, job);
+  if (!seen.deleted) seen.view.require_certain(seen.job.value_or(JobRecord()).witnesses());
   if (!seen.job || seen.job->user() != user) reject("{}", no_such_job_message(job.hex()));
   if (!seen.outcome) reject("job {} has not stopped: cancel it first", job.hex());
   if (!is_same_work(*seen.job, commit)) refuse("a job can resume only one with the same program and input");
-  std::vector<SnapshotSlot> slots = co_await list(job);
-  if (slots.empty() || seen.outcome->kind() >= Outcome::PROGRAM_FAILURE)
-    reject("job {} has no snapshot to go on from", job.hex());
-  for (uint64_t rank = slots.size(); SnapshotSlot & slot : slots) {
-    slot.set_rank(rank--);
-    slot.mutable_snapshot()->clear_troubles();
-    co_await copy_output(*slot.mutable_snapshot()->mutable_output(), heir);
-    co_await quorum_.write(record_of(heir, slot));
-  }
+  Slots slots;
+  if (seen.outcome->kind() < Outcome::PROGRAM_FAILURE) slots = co_await list(job, /*must_be_sure=*/true);
+  if (slots.empty()) reject("job {} has no snapshot to go on from", job.hex());
+  shares_.require_room_for_copy(user, slots.front().snapshot().output().size_bytes());
+  co_return slots;
 }
 
-Task<> SnapshotService::copy_output(Manifest& output, Hash heir) {
-  for (const std::string& hash : output.chunks()) {
-    if (ledger_.summary(key_of(Kind::kChunk, heir, hash)) &&
-        ledger_.is_shared(key_of(Kind::kChunk, heir, hash)))
-      continue;
-    std::optional<Record> chunk =
-        co_await quorum_.fetch(key_of(Kind::kChunk, Hash::from_bytes(output.folder()), hash));
-    if (!chunk) reject("the job's output is no longer in the store");
-    co_await quorum_.write(chunk_record(heir, std::move(*chunk->mutable_value())));
+Task<bool> SnapshotService::bequeath(Slots bequest, Hash heir) {
+  for (uint64_t rank = bequest.size(); SnapshotSlot & slot : bequest) {
+    slot.set_rank(rank--);
+    slot.mutable_snapshot()->clear_troubles();
+    Manifest& output = *slot.mutable_snapshot()->mutable_output();
+    if (!output.chunks().empty()) {
+      const Mended copied = co_await mend_chunks(quorum_, output, heir, Hash::from_bytes(output.folder()));
+      if (copied == Mended::kPartly) co_return false;
+      if (copied == Mended::kLost) continue;
+    }
+    output.set_folder(bytes_of(heir));
+    co_await quorum_.write(record_of(heir, slot));
   }
-  output.set_folder(bytes_of(heir));
+  co_return true;
 }
 
 // Only on evidence, since this replica may lack records.
@@ -188,7 +196,7 @@ Task<> SnapshotService::sweep_job(Hash job) {
     if (earliest_clock(view) < mark->rank() + kStoppedLife / 1ms) co_return;
   }
   std::vector<Record> blanks;
-  for (uint32_t number = 0; number < kSlots; ++number)
+  for (uint32_t number = 0; number < kSnapshotSlots; ++number)
     blanks.push_back(make_record(slot_key(job, number), kDeletedRank, {}));
   co_await ledger_.store(std::move(blanks));
 }

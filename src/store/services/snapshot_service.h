@@ -9,6 +9,7 @@
 
 #include "net/peer.h"
 #include "store/records/quorum.h"
+#include "store/services/disk_shares.h"
 #include "store/services/wall_clock.h"
 #include "store/snapshot.pb.h"
 
@@ -16,18 +17,23 @@ namespace lazuli::store {
 
 class SnapshotService {
  public:
+  using Slots = std::vector<SnapshotSlot>;  // The newest first.
+
   SnapshotService(Executor& executor, Ledger& ledger, const Merger& merger, Quorum& quorum,
-                  const WallClock& clock);
+                  DiskShares& shares, const WallClock& clock);
 
   Task<Reply> answer(const SnapshotRequest& request);
-  // Before a job that resumes another is made: gives it copies of that one's snapshots.
-  Task<> bequeath(const net::Identity& identity, const Commit& commit);
+  // Checks a commit that resumes a job, and returns the snapshots that its own job is to get.
+  Task<Slots> bequest_for(std::string user, const Commit& commit);
+  // Copies them, with their output. The heir must exist, so that its deletion frees whatever is copied.
+  // Returns false if there is more to do. If nobody finishes it, the heir's first root does.
+  Task<bool> bequeath(Slots bequest, Hash heir);
   void on_stored(const Record& record);
 
  private:
   Task<> commit(Hash job, SnapshotSlot slot);
-  Task<std::vector<SnapshotSlot>> list(Hash job);
-  Task<> copy_output(Manifest& output, Hash heir);
+  Task<Slots> list(Hash job, bool must_be_sure = false);
+  Task<Slots> list_for_root(Hash job);
   bool is_folder_unused(const Hash& job);
 
   Task<> sweep_forever();
@@ -38,6 +44,7 @@ class SnapshotService {
   Ledger& ledger_;
   const Merger& merger_;
   Quorum& quorum_;
+  DiskShares& shares_;
   const WallClock& clock_;
   uint64_t stored_bytes_ = 0;  // At the last sweep.
   bool has_changed_ = true;    // Since then.

@@ -3,10 +3,30 @@
 namespace lazuli::store {
 namespace {
 
+// Clocks that differ by less may only have been read at different moments.
+constexpr uint64_t kClockSlackMs = 20;
+
 [[noreturn]] void refuse_swept() { refuse("the upload was pruned before it had ended"); }
 
 [[noreturn]] void refuse_deleted(const Hash& id) {
   refuse("job {} has been deleted: submit it with another --id", id.hex());
+}
+
+bool is_saved(const JobView& seen) { return seen.outcome && seen.outcome->kind() == Outcome::SAVED; }
+
+// Whether a put or a push explains why a repeat differs from its job: see Note [Repeats].
+bool may_stand_for(const JobRecord& job, const Commit& repeat) {
+  if (!repeat.is_origin_given() || !std::ranges::equal(job.arguments(), repeat.arguments()) ||
+      !std::ranges::equal(job.data(), repeat.data(), {}, &DataVersion::name, &DataVersion::name))
+    return false;
+  std::vector<uint64_t> versions;
+  for (const Source& source : repeat.program().sources()) {
+    if (source.version() != 0) versions.push_back(source.version());
+  }
+  if (!std::ranges::equal(job.pinned(), versions, {}, &ModuleVersion::version)) return true;
+  Commit earlier = repeat;
+  *earlier.mutable_data() = job.data();
+  return job.content() == content_of(job.user(), earlier).view();
 }
 
 }  // namespace
@@ -41,6 +61,46 @@ Task<> SubmitService::put_input(const net::Identity& identity, PutChunk& request
                                                     std::move(*request.mutable_data())));
 }
 
+// The client may share the clock of a replica, so only the third replica can say which of two is wrong.
+uint64_t SubmitService::stamp(uint64_t client_ms, const View& view) const {
+  std::vector<uint64_t> clocks{clock_.unix_ms()};
+  for (const size_t peer : peers_.others()) clocks.push_back(merger_.unix_ms_of(peer).value_or(client_ms));
+  std::ranges::sort(clocks);
+  const auto error_ms = [middle = clocks[1]](const Standing& answer) {
+    return std::max(answer.unix_ms(), middle) - std::min(answer.unix_ms(), middle);
+  };
+  const uint64_t least_ms = error_ms(std::ranges::min(view.answers, {}, error_ms));
+  View sound{.answers = view.answers};
+  std::erase_if(sound.answers,
+                [&](const Standing& answer) { return error_ms(answer) > least_ms + kClockSlackMs; });
+  return std::clamp(client_ms, earliest_clock(sound), latest_clock(sound));
+}
+
+// A job that has been saved needs only its result.
+Task<Mended> SubmitService::mend(const Commit& request, Hash upload, const JobView& seen) {
+  if (!seen.job) co_return co_await mend_chunks(quorum_, request.input(), upload, upload);
+  const JobRecord& job = *seen.job;
+  const Hash folder = Hash::from_bytes(job.input().folder());
+  // Up to release 0.3.0, a job's record could be written after its upload had been swept.
+  Mended mended = Mended::kLost;
+  if (!co_await uploads_.is_gone(job)) mended = co_await mend_chunks(quorum_, job.input(), folder, upload);
+  if (mended == Mended::kWhole && job.program().empty()) {
+    const std::string key = key_of(Kind::kProgram, folder);
+    std::optional<Record> program = co_await quorum_.fetch(key);
+    if (!program && job.program_hash() == program_hash(request.program()).view())
+      program = make_record(key, 0, request.program().SerializeAsString());
+    if (program) {
+      co_await quorum_.write(*program);
+    } else {
+      mended = Mended::kLost;
+    }
+  }
+  if (mended == Mended::kPartly || !is_saved(seen)) co_return mended;
+  const Manifest& result = seen.outcome.value().result();
+  if (result.chunks().empty()) co_return Mended::kWhole;
+  co_return co_await mend_chunks(quorum_, result, Hash::from_bytes(result.folder()), upload);
+}
+
 JobRecord SubmitService::describe(const net::Identity& identity, const Commit& request,
                                   const JobView& seen) const {
   JobRecord job;
@@ -50,8 +110,8 @@ JobRecord SubmitService::describe(const net::Identity& identity, const Commit& r
   *job.mutable_input() = request.input();
   job.mutable_input()->set_folder(bytes_of(upload_folder(identity, request.input().folder())));
   *job.mutable_limits() = request.limits();
-  job.set_submitted_unix_ms(
-      std::clamp(request.unix_ms(), earliest_clock(seen.view), latest_clock(seen.view)));
+  job.set_submitted_unix_ms(stamp(request.unix_ms(), seen.view));
+  if (!request.origin().empty()) job.set_content(bytes_of(content_of(job.user(), request)));
   job.set_aged_from_unix_ms(std::max(latest_clock(seen.view), request.unix_ms()));
   job.set_compile_seconds(request.compile_seconds());
   job.set_main_file(request.program().sources(0).file_name());
@@ -103,8 +163,10 @@ Task<JobRecord> SubmitService::create(const net::Identity& identity, const Commi
     throw StoreError(StoreError::Kind::kUnknown, error.what());
   }
   if (!agreed && (co_await read_job(quorum_, id)).deleted) refuse_deleted(id);
-  if (!agreed && !job.data().empty())
+  if (!agreed && !job.data().empty()) {
+    for (const DataVersion& data : job.data()) co_await succeeds(data_.release(data));
     refuse("its data was deleted, or its upload pruned, while the job was submitted");
+  }
   if (!agreed) refuse_swept();
   job = decode<JobRecord>(*agreed);
   if (job.coordinator() == peers_.self()) dispatcher_.start(id, job);
@@ -112,24 +174,38 @@ Task<JobRecord> SubmitService::create(const net::Identity& identity, const Commi
 }
 
 Task<Reply> SubmitService::commit(const net::Identity& identity, const Commit& request) {
-  check_limits(request);
   const Hash id = job_id(acting_user(identity, request.user()), request);
   const JobView seen = co_await read_job(quorum_, id);
   if (seen.deleted) refuse_deleted(id);
   // A key that was used before may name a job that was deleted, and is older than the lives that answered.
   if (!request.first_use_of_key()) seen.view.require_certain(seen.job.value_or(JobRecord()).witnesses());
+  const Hash upload = upload_folder(identity, request.input().folder());
+  Mended mended = Mended::kLost;
+  try {
+    mended = co_await mend(request, upload, seen);
+  } catch (const StoreError& error) {
+    // This try has proposed nothing.
+    unavailable("{}", error.what());
+  }
+  if (mended == Mended::kPartly) co_return reply_to_go_on();
+  if (mended == Mended::kLost) {
+    if (!seen.job) refuse_swept();
+    if (co_await has_tombstone(quorum_, id)) refuse_deleted(id);
+    refuse("job {} has lost its {}: submit it with another --id", id.hex(),
+           is_saved(seen) ? "result" : "input");
+  }
   JobRecord job;
   if (seen.job) {
     job = *seen.job;
-    // Up to release 0.3.0, a job's record could be written after its upload had been swept.
-    if (seen.outcome.value_or(Outcome()).kind() != Outcome::SAVED && co_await uploads_.is_gone(job))
-      refuse("job {} has lost its input: submit it with another --id", id.hex());
     co_await quorum_.write(*seen.view.find(Kind::kJob, id));
   } else {
     job = co_await create(identity, request, id, seen);
   }
   Reply reply;
-  reply.set_is_repeat(job.input().folder() != upload_folder(identity, request.input().folder()).view());
+  reply.set_is_repeat(job.input().folder() != upload.view());
+  reply.set_is_outdated(!request.origin().empty() && job.content() != content_of(job.user(), request).view());
+  if (reply.is_outdated() && !may_stand_for(job, request))
+    refuse("job {} has this --id, with other code, data or input: submit it with another --id", id.hex());
   co_return reply;
 }
 

@@ -17,6 +17,7 @@
 #include "store/services/data_service.h"
 #include "store/services/disk_shares.h"
 #include "store/services/dispatcher.h"
+#include "store/services/mending.h"
 #include "store/services/module_service.h"
 #include "store/services/uploads.h"
 #include "store/services/user_service.h"
@@ -27,8 +28,9 @@ class SubmitService {
  public:
   SubmitService(const Peers& peers, Ledger& ledger, Merger& merger, Quorum& quorum, Decider decider,
                 CodeService& code, Dispatcher& dispatcher, ModuleService& modules, DiskShares& shares,
-                DataService& data)
+                DataService& data, const WallClock& clock)
       : peers_(peers),
+        merger_(merger),
         quorum_(quorum),
         decider_(decider),
         uploads_(ledger, merger, quorum, decider),
@@ -36,13 +38,15 @@ class SubmitService {
         dispatcher_(dispatcher),
         modules_(modules),
         shares_(shares),
-        data_(data) {}
+        data_(data),
+        clock_(clock) {}
 
   // Appends the pushed modules that the program needs, and returns them, unless the client must look for
   // files first.
   Task<Reply> resolve(Prepare& request);
   Task<Reply> prepare(Asker asker, Prepare& request);
   Task<> put_input(const net::Identity& identity, PutChunk& request);
+  // The request has passed check_limits.
   Task<Reply> commit(const net::Identity& identity, const Commit& request);
   // For a submission that will not be committed.
   Task<> discard_upload(const net::Identity& identity, std::string_view nonce);
@@ -52,10 +56,13 @@ class SubmitService {
 
  private:
   Task<JobRecord> create(const net::Identity& identity, const Commit& request, Hash id, const JobView& seen);
+  Task<Mended> mend(const Commit& request, Hash upload, const JobView& seen);
+  [[nodiscard]] uint64_t stamp(uint64_t client_ms, const View& view) const;
   [[nodiscard]] JobRecord describe(const net::Identity& identity, const Commit& request,
                                    const JobView& seen) const;
 
   const Peers& peers_;
+  const Merger& merger_;
   Quorum& quorum_;
   Decider decider_;
   Uploads uploads_;
@@ -64,6 +71,7 @@ class SubmitService {
   ModuleService& modules_;
   DiskShares& shares_;
   DataService& data_;
+  const WallClock& clock_;
 };
 
 }  // namespace lazuli::store

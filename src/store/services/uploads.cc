@@ -47,14 +47,28 @@ Task<> Uploads::stage(std::string user, Record record) {
   }
 }
 
-Task<DataVersion> Uploads::keep_as(DataVersion data) {
+Task<std::optional<DataVersion>> Uploads::keep_as(DataVersion data) {
   const Question question{Hash::from_bytes(data.folder())};
   const std::string wanted = std::string(kKeptAsData) + data.SerializeAsString();
-  const std::optional<DataVersion> kept =
-      data_in((co_await decider_.decide(question, wanted)).value_or(kSwept));
-  if (!kept) refuse("the upload was pruned before it had ended");
-  co_await quorum_.write(data_record(*kept));
-  co_return *kept;
+  co_return data_in((co_await decider_.decide(question, wanted)).value_or(kSwept));
+}
+
+Task<std::optional<DataVersion>> Uploads::withdraw(Hash folder) {
+  const Question question{folder};
+  const std::string fate = (co_await decider_.decide(question, kSwept)).value_or(kSwept);
+  if (fate == kSwept) co_await quorum_.write(tombstone(folder));
+  co_return data_in(fate);
+}
+
+Task<bool> Uploads::may_become(DataVersion data) {
+  const Hash folder = Hash::from_bytes(data.folder());
+  const View view =
+      co_await quorum_.read({key_of(Kind::kDecision, folder), key_of(Kind::kTombstone, folder)});
+  if (view.find(Kind::kTombstone, folder) != nullptr) co_return false;
+  const Record* fate = view.find(Kind::kDecision, folder);
+  if (fate == nullptr) co_return true;
+  const std::optional<DataVersion> kept = data_in(fate->value());
+  co_return kept.has_value() && data_key(*kept) == data_key(data);
 }
 
 Task<> Uploads::discard(Hash folder) {
@@ -66,7 +80,7 @@ Task<> Uploads::discard(Hash folder) {
 Task<bool> Uploads::is_gone(const JobRecord& job) {
   const std::optional<Hash> folder = upload_of(job);
   if (!folder) co_return false;
-  co_return !(co_await quorum_.read({key_of(Kind::kTombstone, *folder)})).records.empty();
+  co_return co_await has_tombstone(quorum_, *folder);
 }
 
 Question Uploads::question_of(const Hash& job) {
@@ -79,7 +93,10 @@ Question Uploads::question_of(const Hash& job) {
 Task<bool> Uploads::is_kept(Hash id, std::string proposal) {
   const auto job = decode<JobRecord>(proposal);
   for (const DataVersion& data : job.data()) {
-    if (!co_await data_.is_kept(data)) co_return false;
+    if (co_await data_.is_kept(data)) continue;
+    // That ends its hold on its other data: see Note [Keepers].
+    co_await quorum_.write(tombstone(Hash::from_bytes(job.input().folder())));
+    co_return false;
   }
   const std::optional<Hash> folder = upload_of(job);
   if (!folder) co_return true;

@@ -33,14 +33,20 @@ class Uploads {
 
   // Stores a part of an upload, which nothing reads until a job's record names it.
   Task<> stage(std::string user, Record record);
-  // Makes an upload into stored data, and returns that as the first try made it.
-  Task<DataVersion> keep_as(DataVersion data);
+  // Decides that an upload is stored data, and returns that as the first try made it, unless it has gone.
+  Task<std::optional<DataVersion>> keep_as(DataVersion data);
+  // Deletes a put's upload, unless it has been decided to be stored data. It then returns that.
+  Task<std::optional<DataVersion>> withdraw(Hash folder);
+  // False once the upload has gone, or has become another version.
+  Task<bool> may_become(DataVersion data);
   // For one that will not be committed. It stays if it has become stored data.
   Task<> discard(Hash folder);
   // Whether the job has parts in an upload that has been deleted.
   Task<bool> is_gone(const JobRecord& job);
   // What the job's record is. Only an answer whose upload is kept stands.
   Question question_of(const Hash& job);
+  // Makes a proposal into its job, or else finds that it does not stand.
+  Task<> finish_commit(Hash id, JobRecord proposal);
   // Deletes the asker's uploads that no job has, and that were begun at least that long ago, or a day ago.
   // Those under a day old stay unless all three replicas are there.
   Task<> sweep(const net::Identity& identity, std::chrono::milliseconds least_age);
@@ -48,7 +54,6 @@ class Uploads {
  private:
   Task<bool> is_kept(Hash id, std::string proposal);
   Task<> leave_out_used(std::map<Hash, Record>& uploads, uint64_t now_ms);
-  Task<> finish_commit(Hash id, JobRecord proposal);
   Task<bool> may_delete(Hash folder);
 
   Ledger& ledger_;

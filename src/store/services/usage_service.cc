@@ -22,28 +22,39 @@ JobStatus public_part(const JobStatus& status) {
 Task<Reply> UsageService::answer(const net::Identity& identity, const GetUsage& request) {
   Reply reply;
   reply.set_incomplete(!co_await merger_.catch_up());
-  const Kind kind = request.jobs() == GetUsage::DELETED ? Kind::kTombstone : Kind::kJob;
-  const std::vector<Record> summaries = ledger_.scan(prefix_of(kind), request.after(), kPageRecords);
-  reply.set_more(summaries.size() == kPageRecords);
-  for (const Record& summary : summaries) {
-    reply.set_next_page(summary.key());
-    if (request.jobs() != GetUsage::UNFINISHED || !ledger_.has(Kind::kOutcome, folder_of(summary.key())))
-      count(summary.key(), identity, *reply.mutable_usage());
+  // A page has the jobs and the tombstones of one range of ids, so a deletion moves nothing between pages.
+  std::set<Hash> ids;
+  for (const Kind kind : {Kind::kJob, Kind::kTombstone}) {
+    if (kind == Kind::kTombstone && request.jobs() != GetUsage::ALL) continue;
+    for (const Record& summary :
+         ledger_.scan(prefix_of(kind), prefix_of(kind) + request.after(), kPageRecords))
+      ids.insert(folder_of(summary.key()));
+  }
+  while (ids.size() > kPageRecords) ids.erase(std::prev(ids.end()));
+  reply.set_more(ids.size() == kPageRecords);
+  for (const Hash& id : ids) {
+    reply.set_next_page(bytes_of(id));
+    if (request.jobs() == GetUsage::ALL || !ledger_.has(Kind::kOutcome, id))
+      count(id, identity, *reply.mutable_usage());
   }
   co_return reply;
 }
 
-void UsageService::count(const std::string& key, const net::Identity& identity, Usage& usage) {
-  const auto job = ledger_.get_as<JobRecord>(key);
+void UsageService::count(const Hash& id, const net::Identity& identity, Usage& usage) {
+  View held;
+  for (Record& record : ledger_.get_together({key_of(Kind::kJob, id), key_of(Kind::kLease, id),
+                                              key_of(Kind::kOutcome, id), key_of(Kind::kTombstone, id)}))
+    held.add(std::move(record));
+  const bool is_deleted = held.find(Kind::kTombstone, id) != nullptr;
+  const auto job = held.get<JobRecord>(is_deleted ? Kind::kTombstone : Kind::kJob, id);
   // An upload's tombstone names no user.
   if (!job || job->user().empty()) return;
   Usage::Account& account = (*usage.mutable_users())[job->user()];
   account.set_jobs(account.jobs() + 1);
   account.set_cpu_seconds(account.cpu_seconds() + job->cpu_seconds());
-  if (kind_of(key) == Kind::kTombstone) return;
-  const Hash id = folder_of(key);
-  const JobStatus status = jobs_.status_of(id, *job, ledger_.get_as<Lease>(key_of(Kind::kLease, id)),
-                                           ledger_.get_as<Outcome>(key_of(Kind::kOutcome, id)));
+  if (is_deleted) return;
+  const JobStatus status =
+      jobs_.status_of(id, *job, held.get<Lease>(Kind::kLease, id), held.get<Outcome>(Kind::kOutcome, id));
   account.set_cpu_seconds(account.cpu_seconds() + cpu_seconds_of_all_runs(status.stats()));
   if (is_finished(status.state())) return;
   JobStatus& shown = *usage.add_unfinished() = public_part(status);

@@ -17,7 +17,7 @@ class UsageService {
   Task<Reply> answer(const net::Identity& identity, const GetUsage& request);
 
  private:
-  void count(const std::string& key, const net::Identity& identity, Usage& usage);
+  void count(const Hash& id, const net::Identity& identity, Usage& usage);
 
   Ledger& ledger_;
   Merger& merger_;

@@ -77,6 +77,7 @@ Task<Reply> UserService::set_user(const SetUser& request, bool revoked) {
                                      2 * user.serial() + (revoked ? 1 : 0), user.SerializeAsString()));
   co_await pushes_.end_pushes(name);
   if (revoked) co_await dispatcher_.cancel_jobs(user);
+  if (!known.name().empty()) co_await data_.end_puts(user);
   co_return reply;
 }
 

@@ -15,6 +15,7 @@
 #include <random>
 #include <string>
 
+#include "store/services/data_service.h"
 #include "store/services/dispatcher.h"
 #include "store/services/push_service.h"
 
@@ -26,14 +27,15 @@ std::string acting_user(const net::Identity& identity, const std::string& named)
 class UserService {
  public:
   UserService(Executor& executor, std::mt19937_64& random, Ledger& ledger, Merger& merger, Quorum& quorum,
-              Dispatcher& dispatcher, PushService& pushes)
+              Dispatcher& dispatcher, PushService& pushes, DataService& data)
       : executor_(executor),
         random_(random),
         ledger_(ledger),
         merger_(merger),
         quorum_(quorum),
         dispatcher_(dispatcher),
-        pushes_(pushes) {}
+        pushes_(pushes),
+        data_(data) {}
 
   // Refuses a credential that this replica knows to be revoked. That is quick, and grants nothing.
   void screen(const net::Identity& identity);
@@ -43,8 +45,8 @@ class UserService {
   // allowance of its own.
   void charge(const net::Identity& identity, const Request& request);
 
-  // Makes one serial the good one, or revokes all. Then no push of an earlier credential can land, and a
-  // revoked user's jobs have been cancelled.
+  // Makes one serial the good one, or revokes all. Then no push or put of an earlier credential can land, and
+  // a revoked user's jobs have been cancelled.
   Task<Reply> set_user(const SetUser& request, bool revoked);
   Task<Reply> list();
 
@@ -63,6 +65,7 @@ class UserService {
   Quorum& quorum_;
   Dispatcher& dispatcher_;
   PushService& pushes_;
+  DataService& data_;
   std::map<std::tuple<std::string, Request::BodyCase, bool>, Bucket>
       buckets_;  // Only for those with credentials.
 };

@@ -1,6 +1,7 @@
 #include "store/services/usual_capacity.h"
 
 #include <algorithm>
+#include <optional>
 
 namespace lazuli::store {
 namespace {
@@ -29,6 +30,15 @@ Capacity UsualCapacity::at(Time now, Capacity present) const {
     present.set_node_bytes(std::max(present.node_bytes(), earlier.node_bytes()));
   }
   return present;
+}
+
+Duration UsualCapacity::absence(Time now, const Capacity& present) const {
+  std::optional<Time> latest;
+  for (const auto& [earlier, ended] : past_) {
+    if (now < ended + kLongestAbsence && !covers(present, earlier))
+      latest = std::max(latest.value_or(ended), ended);
+  }
+  return now - latest.value_or(now);
 }
 
 void UsualCapacity::tell(Members& members, Time now) const {

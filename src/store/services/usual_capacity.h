@@ -12,8 +12,8 @@
 //                                                                                   failed
 //
 // The run without sparks comes first, since it may give the answer with no wait. Replicas tell each other
-// what they remember, so one that starts knows who is away. It also takes the cluster of its last lease to
-// have lasted until then.
+// what they remember, so one that starts knows who is away. Each also keeps that in its note, where the time
+// of absence stands still while the replica is down. Without one, it goes by the leases.
 #pragma once
 
 #include <deque>
@@ -32,6 +32,8 @@ class UsualCapacity {
   void note(const Capacity& capacity, Time now);
   // The most that it has had lately, or has at `present`.
   [[nodiscard]] Capacity at(Time now, Capacity present) const;
+  // How long ago it last had more than at `present`, or 0.
+  [[nodiscard]] Duration absence(Time now, const Capacity& present) const;
   void tell(Members& members, Time now) const;
   void hear(const Members& members, Time now);
 

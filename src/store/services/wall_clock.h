@@ -5,7 +5,7 @@
 // people. Whatever is deleted for its age is stamped with the latest of a majority's clocks, and is judged by
 // the earliest of a majority's: one wrong clock can then only make it stay longer. For a job, the client's
 // clock counts too, both times, so the same holds for any two. Time limits count durations, which no clock's
-// setting affects. A job's place in the queue comes from the middle one of those clocks.
+// setting affects. A job's place in the queue comes from the middle one of the replicas' clocks.
 //
 // Jobs of release 0.2.0 or before have only one clock's stamp. Their ages count from the epoch, which is
 // stamped as a job is, by the first `prune` that finds none.

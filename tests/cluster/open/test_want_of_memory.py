@@ -127,8 +127,7 @@ def test_a_job_waits_for_the_only_node_that_is_large_enough(tmp_path):
                                 HOLD, "--", 60, 1)
 
 
-@pytest.mark.parametrize("has_run_a_job", [
-    True, pytest.param(False, marks=known_bug("the cluster's usual size is stored only with jobs"))])
+@pytest.mark.parametrize("has_run_a_job", [True, False])
 def test_a_job_waits_for_a_large_node_after_everything_has_restarted(tmp_path, has_run_a_job):
     with replica_set(tmp_path) as replicas:
         with setting_up():

@@ -7,6 +7,7 @@
 #include <random>
 #include <thread>
 
+#include "net/names.h"
 #include "net/socket.h"
 #include "unit/net/recorder.h"
 
@@ -67,6 +68,41 @@ TEST(Sockets, MessagesOfEverySizeArriveInOrderWhenBothSidesDialAtOnce) {
   }
   EXPECT_EQ(b.messages[0].from, a.peer());
   EXPECT_TRUE(b.messages[0].identity.is_member());
+}
+
+// The resolver takes a plain number for an address, and each is this process's own. Calls come from
+// 127.0.0.1.
+SocketOptions named(uint32_t number) {
+  const Address address{0x7f800000 + 2 * static_cast<uint32_t>(getpid()) + number, 7389};
+  SocketOptions options{cluster_key(), address};
+  options.advertise = Address{stand_in_for(std::to_string(address.ip)), address.port};
+  options.checks_names = true;
+  look_up(*options.advertise);
+  return options;
+}
+
+TEST(Sockets, ACallerWhoseNameLeadsElsewhereIsRefused) {
+  Station listed(named(0));
+  SocketOptions options = named(1);
+  options.listen = Address::loopback(0);
+  Station retired(options);
+  retired.say(listed.anyone(), "hello");
+  ASSERT_TRUE(run_until({&listed, &retired}, [&] {
+    return !listed.messages.empty() || listed.sockets->counters().refused_connections > 0;
+  }));
+  EXPECT_THAT(listed.messages, IsEmpty());
+}
+
+TEST(Sockets, TwoThatCallFromOtherAddressesThanTheirNamesFindEachOther) {
+  Station a(named(0));
+  Station b(named(1));
+  const Watch one(*a.sockets, b.anyone());
+  const Watch other(*b.sockets, a.anyone());
+  EXPECT_TRUE(run_until({&a, &b}, [&] {
+    a.say(b.anyone(), "hello");
+    b.say(a.anyone(), "hello");
+    return !a.messages.empty() && !b.messages.empty();
+  }));
 }
 
 TEST(Sockets, UrgentOvertakesBulkAndTheQueueDrains) {

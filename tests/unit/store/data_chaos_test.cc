@@ -3,7 +3,6 @@
 
 #include <deque>
 
-#include "simulation/known_bug.h"
 #include "unit/store/chaos.h"
 #include "unit/store/nemesis.h"
 
@@ -202,9 +201,7 @@ TEST(Chaos, DataStaysForAsLongAsItsNameOrAJobHasIt) {
   EXPECT_GT(heirs, 0);
 }
 
-TEST(Chaos, ASnapshotIsNotDeniedBesideAFullDisk) {
-  KNOWN_BUG(DataChaos(4020023).suffer(Faults::kOfAllKinds), "has no snapshot");
-}
+TEST(Chaos, ASnapshotIsNotDeniedBesideAFullDisk) { DataChaos(4020023).suffer(Faults::kOfAllKinds); }
 
 }  // namespace
 }  // namespace lazuli::store

@@ -16,6 +16,7 @@
 
 #include "base/file.h"
 #include "store/records/catalog.h"
+#include "store/records/note.h"
 #include "store/records/record.h"
 #include "store/sim/sim_disk.h"
 
@@ -320,12 +321,28 @@ TEST_F(SqliteDiskTest, ShrinkingThatHasFailedIsTriedAgainWithoutAWrite) {
   EXPECT_LT(bytes(), 1 << 20);
 }
 
-TEST_F(SqliteDiskTest, AnotherFormatVersionIsRefusedAndKept) {
-  constexpr size_t kLastByteOfUserVersion = 63;
+constexpr size_t kLastByteOfUserVersion = 63;
+
+TEST_F(SqliteDiskTest, AnEarlierFormatVersionRisesWithTheNoteOrNotAtAll) {
   std::string bytes = closed_file();
-  bytes[kLastByteOfUserVersion] = 2;
+  bytes[kLastByteOfUserVersion] = 1;
   replace_file(folder / "store.db", bytes);
-  EXPECT_THAT([&] { reopen(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("format version 2")));
+  for (const bool is_cut_short : {true, false}) {
+    reopen();
+    write([&](Table& table) {
+      name_cluster(table, Hash(), {});
+      if (is_cut_short) throw Error("cut short");
+    });
+    EXPECT_EQ(disk->synced().note().empty(), is_cut_short);
+    EXPECT_EQ(closed_file()[kLastByteOfUserVersion], is_cut_short ? 1 : 2);
+  }
+}
+
+TEST_F(SqliteDiskTest, AnotherFormatVersionIsRefusedAndKept) {
+  std::string bytes = closed_file();
+  bytes[kLastByteOfUserVersion] = 3;
+  replace_file(folder / "store.db", bytes);
+  EXPECT_THAT([&] { reopen(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("format version 3")));
   EXPECT_TRUE(closed_file() == bytes);
 }
 

@@ -1,7 +1,6 @@
 // One replica that is of no use must not keep nodes or clients from the other two.
 #include <gtest/gtest.h>
 
-#include "simulation/known_bug.h"
 #include "unit/store/world.h"
 
 namespace lazuli::store {
@@ -162,7 +161,7 @@ TEST(NodesAway, OneThatHasGoneIsForgottenThoughTheReplicasKeepRestarting) {
     world.network.run_for(3min);
     usual_nodes(world);
   }
-  KNOWN_BUG(EXPECT_EQ(usual_nodes(world), 2), "Which is: 3");
+  EXPECT_EQ(usual_nodes(world), 2);
 }
 
 // Two replicas answer as if their compilers had made other blocks.

@@ -20,7 +20,8 @@ class World {
 
   explicit World(uint64_t seed = 1, size_t node_count = 3, Rule broken = Rule::kNone,
                  net::SimOptions options = {})
-      : network(seed, options), store(network, toy_compile, broken) {
+      : network(seed, options),
+        store(network, [this](const Program& program) { return compile(program); }, broken) {
     spdlog::set_level(spdlog::level::off);
     log.threads = node_count;
     for (size_t node = 0; node < node_count; ++node) start_node(node);
@@ -77,6 +78,7 @@ class World {
   }
 
   ToyLog log;
+  SimCluster::Compile compile = toy_compile;
   net::SimNetwork network;
   SimCluster store;
   std::map<size_t, ToyNode*> nodes;

@@ -1,0 +1,27 @@
+// Note [Repeats]
+// A job's id is a hash of all that was submitted, so the same key with newer data or code names a new job.
+// But a client that has lost contact must be able to name the job that it tried to make, whatever has been
+// put or pushed since. So a submission that takes anything from the store has an origin: a short hash of its
+// content. Its id is a hash of its user, its key and that origin, and the key that a message asks the user to
+// repeat carries the origin:
+//
+//     KEY@ORIGIN CHECK      without the space; the check digits tell it from a key that only looks so
+//
+// All tries then race for one id, and the job has the versions of the one that wins. Its record keeps the
+// hash of that content, so a submission with other content is never given the job in silence.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "store/protocol.pb.h"
+
+namespace lazuli::store {
+
+// Takes the origin too, if the key carries one.
+void set_key(Commit& commit, std::string_view key);
+// For a commit that is otherwise complete. It leaves an origin that was given.
+void set_origin(Commit& commit, std::string_view user);
+std::string repeat_key(const Commit& commit);
+
+}  // namespace lazuli::store

@@ -1,0 +1,161 @@
+// How an upload becomes a version: see data_service.h.
+#include "store/services/data_service.h"
+#include "store/services/mending.h"
+#include "store/services/user_records.h"
+
+namespace lazuli::store {
+namespace {
+
+// A number's answer is this and then a Reservation. In format 1 it was only the upload's folder.
+constexpr std::string_view kReserved = "put:";
+
+Question question_of(const std::string& name, uint64_t version) {
+  return {data_name_id(fmt::format("{}={}", name, version))};
+}
+
+std::optional<Reservation> reservation_in(const Record& decision) {
+  Reservation found;
+  if (!decision.value().starts_with(kReserved) ||
+      !found.ParseFromString(decision.value().substr(kReserved.size())) ||
+      question_of(found.data().name(), found.data().version()).id != folder_of(decision.key()))
+    return std::nullopt;
+  return found;
+}
+
+bool is_equal(const DataVersion& one, const DataVersion& other) {
+  return one.hash() == other.hash() && one.is_shared() == other.is_shared();
+}
+
+}  // namespace
+
+Task<std::string> DataService::owner_of(std::string name) {
+  co_return (co_await quorum_.fetch(key_of(Kind::kDecision, data_name_id(name)))).value_or(Record()).value();
+}
+
+Task<std::optional<DataVersion>> DataService::numbered(std::string name, uint64_t version) {
+  const Hash question = question_of(name, version).id;
+  const std::optional<Record> decision = co_await quorum_.fetch(key_of(Kind::kDecision, question));
+  if (!decision) co_return std::nullopt;
+  if (const std::optional<Reservation> reserved = reservation_in(*decision)) co_return reserved->data();
+  DataVersion data;
+  data.set_name(name);
+  data.set_version(version);
+  data.set_folder(decision->value());
+  data.set_owner(co_await owner_of(name));
+  co_return data;
+}
+
+Task<Reply> DataService::put(const net::Identity& identity, std::string user, DataRequest::Put request) {
+  check_limits(request);
+  (co_await quorum_.read({})).require_room();
+  std::string owner;
+  if (request.has_manifest()) {
+    const Question ownership{data_name_id(request.name())};
+    owner = (co_await decider_.decide(ownership, user)).value();
+  } else {
+    owner = co_await owner_of(request.name());
+  }
+  if (!owner.empty() && owner != user) reject("data {} belongs to {}", request.name(), owner);
+  if (!request.has_manifest()) co_return Reply();
+
+  Reservation wanted;
+  if (!identity.is_member()) wanted.set_user_serial(identity.serial);
+  DataVersion& data = *wanted.mutable_data();
+  data.set_name(request.name());
+  data.set_version(request.version());
+  data.set_folder(bytes_of(upload_folder(identity, request.manifest().folder())));
+  request.mutable_manifest()->clear_folder();
+  data.set_hash(bytes_of(Hash::of(request.manifest().SerializeAsString())));
+  data.set_size_bytes(request.manifest().size_bytes());
+  data.set_owner(owner);
+  data.set_is_shared(request.is_shared());
+  data.set_put_unix_ms(clock_.unix_ms());
+  if (request.version() != 0) co_return co_await publish(identity, data, request.manifest());
+  Reply reply;
+  reply.set_next_number(co_await number(wanted));
+  co_return reply;
+}
+
+Task<uint64_t> DataService::number(Reservation wanted) {
+  DataVersion& data = *wanted.mutable_data();
+  const std::vector<Entry> found = co_await entries(data.name());
+  std::optional<DataVersion> highest;
+  if (!found.empty() && !found.back().is_deleted() &&
+      !ledger_.has(Kind::kTombstone, Hash::from_bytes(found.back().data.folder())))
+    highest = found.back().data;
+  data.set_version(found.empty() ? 1 : found.back().data.version() + 1);
+  while (true) {
+    if (const std::optional<DataVersion> taken = co_await numbered(data.name(), data.version())) {
+      if (taken->folder() == data.folder()) co_return data.version();
+      if (co_await uploads_.may_become(*taken)) highest = taken;
+      data.set_version(data.version() + 1);
+    } else if (highest && is_equal(*highest, data)) {
+      co_return highest->version();
+    } else {
+      const Question question = question_of(data.name(), data.version());
+      co_await decider_.decide(question, std::string(kReserved) + wanted.SerializeAsString());
+    }
+  }
+}
+
+// An empty reply has the client ask for a number again.
+Task<Reply> DataService::publish(const net::Identity& identity, DataVersion data, Manifest manifest) {
+  const std::optional<Record> landed = co_await quorum_.fetch(data_key(data));
+  std::optional<DataVersion> version;
+  if (landed) {
+    version = decode<DataVersion>(landed->value());
+  } else {
+    version = co_await numbered(data.name(), data.version());
+  }
+  if (!version || !is_equal(*version, data))
+    refuse("version {} of {} has not been reserved", data.version(), data.name());
+  co_await require_admitted(quorum_, identity);
+
+  const bool is_own = version->folder() == data.folder();
+  const Hash upload = Hash::from_bytes(data.folder());
+  co_await uploads_.stage(identity.user, chunk_record(upload, manifest.SerializeAsString()));
+  manifest.add_chunks(data.hash());
+  const Mended mended = co_await mend_chunks(quorum_, manifest, Hash::from_bytes(version->folder()), upload);
+  if (mended == Mended::kPartly) co_return reply_to_go_on();
+  if (mended == Mended::kLost) {
+    if (!co_await has_tombstone(quorum_, Hash::from_bytes(version->folder())))
+      refuse("the store has lost a part of the upload: repeat the command");
+    version.reset();
+  } else if (!landed) {
+    version = co_await uploads_.keep_as(*version);
+  }
+  if (!version && is_own) refuse("the upload was pruned before it had ended, or its name was deleted");
+  if (!version || (!is_own && data_key(*version) != data_key(data))) co_return Reply();
+  co_await quorum_.write(data_record(*version));
+  Reply reply;
+  *reply.add_data_versions() = *version;
+  reply.set_is_repeat(!is_own);
+  co_return reply;
+}
+
+Task<> DataService::end_puts(User user) {
+  if (!co_await merger_.catch_up()) throw_uncertain();
+  const uint64_t life = ledger_.life();
+  std::vector<DataVersion> pending;
+  std::vector<Record> landed;
+  for (const Record& summary : ledger_.scan(prefix_of(Kind::kDecision))) {
+    const std::optional<Record> decision = ledger_.get(summary.key());
+    const std::optional<Reservation> reserved = decision ? reservation_in(*decision) : std::nullopt;
+    if (!reserved || reserved->data().owner() != user.name() || reserved->user_serial() == 0 ||
+        reserved->user_serial() >= user.serial())
+      continue;
+    if (std::optional<Record> record = ledger_.summary(data_key(reserved->data()))) {
+      landed.push_back(std::move(*record));
+    } else if (!ledger_.has(Kind::kTombstone, Hash::from_bytes(reserved->data().folder()))) {
+      pending.push_back(reserved->data());
+    }
+  }
+  if (ledger_.life() != life) throw_uncertain();
+  for (const DataVersion& data : pending) {
+    if (const std::optional<DataVersion> kept = co_await uploads_.withdraw(Hash::from_bytes(data.folder())))
+      co_await quorum_.write(data_record(*kept));
+  }
+  co_await quorum_.write_back(landed);
+}
+
+}  // namespace lazuli::store

@@ -1,0 +1,30 @@
+// A record is no proof that the chunks which it names exist: after a restore, or the loss of two disks, the
+// store can hold the one without the others. So whatever acknowledges a record looks for them first. One
+// thread.
+#pragma once
+
+#include "store/records/quorum.h"
+
+namespace lazuli::store {
+
+enum class Mended : uint8_t {
+  kWhole,   // Two replicas hold every chunk.
+  kPartly,  // It has taken as long as one request may. Another call goes on.
+  kLost,    // A chunk is in neither folder, or the folder has been deleted.
+};
+
+// Stores again those of the chunks that `folder` does not have on two replicas. It takes them from the one
+// copy, or else from `spare`. Throws StoreError.
+Task<Mended> mend_chunks(Quorum& quorum, const Manifest& manifest, Hash folder, Hash spare);
+
+// Whether one is certainly on no replica. It writes nothing, so it works on full disks. Throws StoreError.
+Task<bool> has_lost_chunks(Quorum& quorum, const Manifest& manifest);
+
+// Has the client send its request again.
+inline Reply reply_to_go_on() {
+  Reply reply;
+  reply.set_more(true);
+  return reply;
+}
+
+}  // namespace lazuli::store

@@ -1,0 +1,22 @@
+// What a job that ends without a result keeps of its output. One thread. All throw StoreError.
+//
+// Three kinds of preview record say what it had printed. Each is a start of the same bytes.
+//
+//     the root's: all of it, written after the end, if the root lives until then
+//     a place:    one chunk's hash, written with that chunk, under its index
+//     gathered:   the longest that the places and the snapshots gave, written before the outcome
+#pragma once
+
+#include "store/records/quorum.h"
+
+namespace lazuli::store {
+
+inline constexpr uint32_t kSnapshotSlots = 2;
+std::string slot_key(const Hash& job, uint32_t number);
+
+Record place_record(const Record& chunk, uint64_t index);
+std::string gathered_key(const Hash& job);
+// Also stores it, if there is room.
+Task<Manifest> gather_output(Quorum& quorum, Hash job);
+
+}  // namespace lazuli::store

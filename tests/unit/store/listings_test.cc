@@ -1,0 +1,73 @@
+// What the store says of all its jobs and nodes together.
+#include "unit/store/data_world.h"
+
+namespace lazuli::store {
+namespace {
+
+TEST(Usage, AJobThatIsDeletedBetweenTwoPagesCountsOnce) {
+  constexpr size_t kJobs = 1100;
+  DataWorld world;
+  std::set<Hash> jobs;
+  while (jobs.size() < kJobs) jobs.insert(world.submit({}));
+  world.network.run_for(1min);
+  Request request;
+  request.mutable_get_usage()->set_jobs(GetUsage::ALL);
+  size_t counted = 0;
+  for (bool more = true; more;) {
+    const Reply page = ask(world, request);
+    counted += page.usage().users().at("operator").jobs();
+    for (const Hash job : {*jobs.begin(), *jobs.rbegin()}) {
+      world.run(world.admin(), world.admin().session->remove(job));
+      jobs.erase(job);
+    }
+    request.mutable_get_usage()->set_after(page.next_page());
+    more = page.more();
+  }
+  EXPECT_EQ(counted, kJobs);
+}
+
+TEST(Clocks, AWrongOneThatTheClientSharesWithAReplicaReordersNothing) {
+  for (const Duration skew : {Duration(1h), Duration(-1h), Duration(300ms)}) {
+    DataWorld world(1, 0);
+    // The client's own clock cannot be set, so the other two are.
+    for (const size_t replica : {1, 2}) world.store.set_clock(replica, skew);
+    world.network.run_for(1s);
+    std::vector<std::string> submitted;
+    for (size_t turn = 0; turn < 30; ++turn)
+      submitted.push_back(bytes_of(world.submit({}, world.connect_only_to(turn % kReplicas))));
+    EXPECT_TRUE(std::ranges::equal(world.jobs(), submitted, {}, &JobStatus::id));
+  }
+}
+
+TEST(Membership, ANodeLeavesAReplicaThatTookAJoinWhichSeemedToFail) {
+  World world(1, 0);
+  std::optional<net::Address> first;
+  std::set<net::Address> left;
+  world.network.set_tap([&](const net::Address& receiver, net::Message& message) {
+    if (receiver == World::node_address(0) && message.from.address == first) message.bytes = {1, 0};
+    if (message.from.address != World::node_address(0)) return;
+    if (!first) first = receiver;
+    ByteReader in(message.bytes);
+    if (in.byte() == 1 && in.varint() == 0 && decode<Request>(in.rest()).has_leave()) left.insert(receiver);
+  });
+  world.start_node(0);
+  world.network.run_for(20s);
+  EXPECT_THAT(left, testing::ElementsAre(first.value()));
+}
+
+TEST(Pushes, ARepeatGivesEachModuleOfItsPackageASecondCopy) {
+  DataWorld world(1, 0);
+  Program package;
+  for (const char* name : {"A", "B"}) *package.add_sources() = source_of(name, "text");
+  world.run(world.admin(), world.admin().session->push(package, ""));
+  std::set<std::string> written;
+  tap_requests(world, [&](const net::Address&, const net::Message&, const Request& request) {
+    if (writes(request, 'M')) written.insert(request.write().records(0).key());
+    return true;
+  });
+  EXPECT_EQ(world.run(world.admin(), world.admin().session->push(package, "")).at(0).version(), 1);
+  EXPECT_EQ(written.size(), 2);
+}
+
+}  // namespace
+}  // namespace lazuli::store
