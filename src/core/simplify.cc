@@ -46,17 +46,23 @@ bool is_combinator(const Expr* value) {
   return is_plain;
 }
 
-// The box that some result of `expr` is seen to be.
-const Constructor* result_box(const Expr* expr) {
-  if (expr->kind == Kind::Con) return is_box(expr->constructor) ? expr->constructor : nullptr;
-  if (is_let(expr)) {
+// The box that some result of `expr` is seen to be. A join point counts only once a jump to it is met: one
+// whose jumps were all inlined may have come from an expression of another type.
+const Constructor* result_box(const Expr* expr, std::vector<Binding>& joins) {
+  for (; is_let(expr); expr = expr->body) {
     const Binding& binding = expr->bindings[0];
-    const bool is_join = binding.var->usage.is_join && binding.value->kind == Kind::Lam;
-    const Constructor* box = is_join ? result_box(binding.value->body) : nullptr;
-    return box != nullptr ? box : result_box(expr->body);
+    if (binding.var->usage.is_join && binding.value->kind == Kind::Lam) joins.push_back(binding);
+  }
+  if (expr->kind == Kind::Con) return is_box(expr->constructor) ? expr->constructor : nullptr;
+  if (expr->kind == Kind::App) {
+    const auto join = std::ranges::find(joins, head_of(expr), &Binding::var);
+    if (join == joins.end()) return nullptr;
+    const Expr* body = join->value->body;
+    joins.erase(join);
+    return result_box(body, joins);
   }
   for (const Alt& alt : expr->alts) {
-    if (const Constructor* box = result_box(alt.body)) return box;
+    if (const Constructor* box = result_box(alt.body, joins)) return box;
   }
   return nullptr;
 }
@@ -243,7 +249,8 @@ void Simplifier::bind_output(Var* var, Expr* value) {
     substitute(var, value);
   } else if (may_change && !is_value(value) &&
              can_speculate(value, [&](const Var* v) { return is_evaluated(v); })) {
-    const Constructor* box = result_box(value);
+    std::vector<Binding> joins;
+    const Constructor* box = result_box(value, joins);
     Expr* node = force(program_, value, var, nullptr, box,
                        box != nullptr ? new_field_vars(program_, box) : std::vector<Var*>{});
     facts_[var].is_evaluated = true;
