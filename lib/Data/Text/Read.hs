@@ -41,9 +41,9 @@ real :: Fractional a => (Integer -> Integer -> Integer -> a) -> Reader a
 real join text = do
   (whole, atPoint) <- decimal text
   let (fraction, atPower) = after "." decimal atPoint
-      places = Text.length (Text.takeWhile isDigit (Text.drop 1 atPoint))
+      places = maybe 0 (Text.length . Text.takeWhile isDigit) (Text.stripPrefix (Text.singleton '.') atPoint)
       (power, rest) = after "eE" (signed decimal) atPower
-      !n = (if fraction == 0 then fromInteger whole else join whole fraction (10 ^ places)) * 10 ^^ (power :: Int)
+      !n = (if places == 0 then fromInteger whole else join whole fraction (10 ^ places)) * 10 ^^ (power :: Int)
   return (n, rest)
 
 -- | A number that follows one of some characters, or 0.
