@@ -9,7 +9,7 @@ import qualified Data.Foldable as Foldable
 import Data.Hashable
 import Lazuli.HashTrie
 import Lazuli.Prim (Box (..))
-import Lazuli.Read (readsApplied)
+import Lazuli.Read (Read (..), readApplied, readListPrecDefault)
 import Prelude hiding (filter, foldr, map, null)
 
 newtype HashSet a = HashSet (HashMap a ()) deriving newtype (Eq, Ord, Hashable, NFData, Semigroup, Monoid)
@@ -18,7 +18,8 @@ instance Show a => Show (HashSet a) where
   showsPrec precedence set = showParen (precedence > 10) (showString "fromList " . shows (toList set))
 
 instance (Eq a, Hashable a, Read a) => Read (HashSet a) where
-  readsPrec = readsApplied "fromList" fromList
+  readPrec = readApplied "fromList" fromList
+  readListPrec = readListPrecDefault
 
 instance Foldable HashSet where
   foldr = foldr

@@ -21,10 +21,10 @@ memo :: HasTrie a => (a -> b) -> a -> b
 memo f = at (tabulate f)
 
 memo2 :: (HasTrie a, HasTrie b) => (a -> b -> c) -> a -> b -> c
-memo2 = mup memo
+memo2 f = mup memo f
 
 memo3 :: (HasTrie a, HasTrie b, HasTrie c) => (a -> b -> c -> d) -> a -> b -> c -> d
-memo3 = mup memo2
+memo3 f = mup memo2 f
 
 -- | Memoises one more argument.
 mup :: HasTrie a => (b -> c) -> (a -> b) -> a -> c

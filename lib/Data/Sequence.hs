@@ -33,14 +33,14 @@ import Data.Foldable (foldl', toList)
 import qualified Data.List as List
 import Data.Maybe (fromMaybe, listToMaybe)
 import Data.Tuple (swap)
-import Lazuli.Base (IsString (..), Located, Same, build)
+import Lazuli.Base (IsString (..), Located, Same (..), build)
 import Lazuli.FingerCuts
 import Lazuli.FingerMaps
 import Lazuli.Fingers
 import Lazuli.FingerSorts
 import Lazuli.Monad (Semigroup (..), liftA2)
-import Lazuli.Prim (Box (..), coerce)
-import Lazuli.Read (readsApplied)
+import Lazuli.Prim (Box (..))
+import Lazuli.Read (Read (..), readApplied, readListPrecDefault)
 import Prelude hiding
   ( drop, filter, length, lookup, null, replicate, reverse, scanl, scanl1, scanr, scanr1, splitAt, take, unzip, zip
   , zip3, zipWith, zipWith3
@@ -82,10 +82,11 @@ instance Show a => Show (Seq a) where
   showsPrec precedence xs = showParen (precedence > 10) (showString "fromList " . shows (toList xs))
 
 instance Read a => Read (Seq a) where
-  readsPrec = readsApplied "fromList" fromList
+  readPrec = readApplied "fromList" fromList
+  readListPrec = readListPrecDefault
 
 instance Same a Char => IsString (Seq a) where
-  fromString = coerce . fromList
+  fromString = asSame . fromList
 
 instance Semigroup (Seq a) where
   (<>) = (><)

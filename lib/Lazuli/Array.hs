@@ -2,7 +2,7 @@
 
 -- | Immutable arrays, lazy or unboxed.
 module Lazuli.Array
-  ( Array, UArray, IArray (..), shaped, unshaped, checkedGrid, gridOfArray, storeOf, items
+  ( Array, UArray, IArray (..), shaped, unshaped, checkedGrid, gridOfArray, storeOf, items, shapedItems
   , array, listArray, accumArray, (!), unsafeAt, indices, elems, assocs, (//), accum, amap, ixmap
   ) where
 
@@ -10,16 +10,27 @@ import Data.Foldable (Foldable (..))
 import Lazuli.Base (Located, build, oneShot)
 import Lazuli.Ix
 import Lazuli.Prim
+import Lazuli.Read (Read (..), readConstructor, readDerived, readField, readListPrecDefault)
 import Lazuli.Storage
 
 infixl 9 !, //
 
--- | A program cannot name this class, so each array is a 'Shaped'. 'Storage' would not do: mutable arrays have it too.
-class Storage e a => Immutable a e
+-- | A program cannot name this class.
+class Storage e a => Immutable a e where
+  shaped :: a i e -> Shaped a i e
+  unshaped :: Shaped a i e -> a i e
 
-instance Immutable Array e
+instance Immutable Array e where
+  {-# INLINE shaped #-}
+  {-# INLINE unshaped #-}
+  shaped (Array a) = a
+  unshaped a = Array a
 
-instance Unboxed e => Immutable UArray e
+instance Unboxed e => Immutable UArray e where
+  {-# INLINE shaped #-}
+  {-# INLINE unshaped #-}
+  shaped (UArray a) = a
+  unshaped a = UArray a
 
 class Immutable a e => IArray a e where
   bounds :: Ix i => a i e -> (i, i)
@@ -33,14 +44,6 @@ instance IArray Array e
 
 instance Unboxed e => IArray UArray e
 
-shaped :: a i e -> Shaped a i e
-{-# INLINE shaped #-}
-shaped = coerce
-
-unshaped :: Shaped a i e -> a i e
-{-# INLINE unshaped #-}
-unshaped = coerce
-
 checkedGrid :: Ix i => (i, i) -> Grid
 {-# INLINE checkedGrid #-}
 checkedGrid (!low, !high) = case gridOf (low, high) of
@@ -51,7 +54,7 @@ negativeSize :: a
 negativeSize = error "Negative range size"
 
 -- | Makes an array by writing into a new store.
-create :: Ix i => (i, i) -> (Int -> Store a e) -> (Grid -> Store a e -> Store a e) -> a i e
+create :: (Immutable a e, Ix i) => (i, i) -> (Int -> Store a e) -> (Grid -> Store a e -> Store a e) -> a i e
 {-# INLINE create #-}
 create limits@(low, high) new fill = case checkedGrid limits of
   grid@(Grid size top rows left columns) ->
@@ -59,21 +62,21 @@ create limits@(low, high) new fill = case checkedGrid limits of
         !store = fill grid start
      in unshaped (Shaped low high size top rows left columns store)
 
-gridOfArray :: a i e -> Grid
+gridOfArray :: Immutable a e => a i e -> Grid
 {-# INLINE gridOfArray #-}
 gridOfArray a = case shaped a of Shaped _ _ size top rows left columns _ -> Grid size top rows left columns
 
-sizeOf :: a i e -> Int
+sizeOf :: Immutable a e => a i e -> Int
 sizeOf a = case shaped a of Shaped _ _ size _ _ _ _ _ -> size
 
-storeOf :: a i e -> Store a e
+storeOf :: Immutable a e => a i e -> Store a e
 storeOf a = case shaped a of Shaped _ _ _ _ _ _ _ store -> store
 
-itemAt :: Storage e a => a i e -> Int -> e
+itemAt :: Immutable a e => a i e -> Int -> e
 {-# INLINE itemAt #-}
 itemAt a at = case get (storeOf a) at of Box x -> x
 
-withStore :: a i e -> Store a f -> a i f
+withStore :: (Immutable a e, Immutable a f) => a i e -> Store a f -> a i f
 {-# INLINE withStore #-}
 withStore a store = case shaped a of
   Shaped low high size top rows left columns _ -> unshaped (Shaped low high size top rows left columns store)
@@ -137,15 +140,18 @@ elems :: (IArray a e, Ix i) => a i e -> [e]
 {-# INLINE elems #-}
 elems a = items a
 
-items :: Storage e a => a i e -> [e]
+items :: Immutable a e => a i e -> [e]
 {-# INLINE items #-}
-items a = build (\cons nil -> foldItems cons nil a)
+items a = shapedItems (shaped a)
 
-foldItems :: Storage e a => (e -> r -> r) -> r -> a i e -> r
+shapedItems :: Storage e a => Shaped a i e -> [e]
+{-# INLINE shapedItems #-}
+shapedItems a = build (\cons nil -> foldItems cons nil a)
+
+foldItems :: Storage e a => (e -> r -> r) -> r -> Shaped a i e -> r
 {-# INLINE foldItems #-}
-foldItems f end a = case shaped a of
-  Shaped _ _ size _ _ _ _ store ->
-    let go !at = if at == size then end else case get store at of Box x -> f x (go (at + 1)) in go 0
+foldItems f end (Shaped _ _ size _ _ _ _ store) =
+  let go !at = if at == size then end else case get store at of Box x -> f x (go (at + 1)) in go 0
 
 assocs :: (IArray a e, Ix i) => a i e -> [(i, e)]
 {-# INLINE assocs #-}
@@ -161,7 +167,7 @@ amap :: (IArray a x, IArray a e, Ix i) => (x -> e) -> a i x -> a i e
 amap f a = refill a (map f (items a))
 
 -- | An array with the same bounds.
-refill :: Storage f a => a i e -> [f] -> a i f
+refill :: (Immutable a e, Immutable a f) => a i e -> [f] -> a i f
 {-# INLINE refill #-}
 refill a xs =
   let !start = blank (sizeOf a)
@@ -175,7 +181,7 @@ instance Functor (Array i) where
 instance Foldable (Array i) where
   {-# INLINE foldr #-}
   {-# INLINE toList #-}
-  foldr f end a = foldItems f end a
+  foldr f end a = foldItems f end (shaped a)
   foldl f start a = go (sizeOf a - 1)
     where
       go at = if at < 0 then start else case get (storeOf a) at of Box x -> f (go (at - 1)) x
@@ -211,10 +217,8 @@ instance (IArray a e, Ix i, Show i, Show e) => Show (Shaped a i e) where
       a = unshaped x
 
 instance (IArray a e, Ix i, Read i, Read e) => Read (Shaped a i e) where
-  readsPrec precedence = readParen (precedence > 10) $ \text ->
-    [ (shaped (array ends pairs), rest)
-    | ("array", a) <- lex text, (ends, b) <- readsPrec 11 a, (pairs, rest) <- readsPrec 11 b
-    ]
+  readPrec = shaped <$> readDerived [readConstructor 10 [] (readField [] 11 (readField ["array"] 11 (pure array)))]
+  readListPrec = readListPrecDefault
 
 deriving newtype instance (Ix i, Eq e) => Eq (Array i e)
 deriving newtype instance (Ix i, Ord e) => Ord (Array i e)

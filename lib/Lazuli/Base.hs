@@ -139,14 +139,12 @@ class IsString a where
   fromString :: String -> a
 
 instance Same a Char => IsString [a] where
-  fromString = coerce
+  fromString = asSame
 
 -- | Stands for GHC's equality of types.
-class Same a b | a -> b, b -> a
+class Same a b | a -> b, b -> a where
+  asSame :: f b -> f a
 
-instance Same a a
-
--- | The solver decides which types it holds for, and gives them all this instance.
-class Coercible a b
-
-instance Coercible a b
+instance Same a a where
+  {-# INLINE asSame #-}
+  asSame x = x

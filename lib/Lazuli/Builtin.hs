@@ -6,7 +6,7 @@ module Lazuli.Builtin
   , IO, Outcome, Eq (..), Ord (..), Show (..), Read (..), Enum (..), Bounded (..), Ix (..)
   , Num (..), Fractional (..), Monad (..), MonadFail (..)
   , build, augment, foldr, oneShot, map, zip, error, otherwise, not, (&&), (.), seq
-  , showParen, showString, readsDerived, readsField, afterLexemes, applyAll, applyEach
+  , showParen, showString, readDerived, readConstructor, readField, readListPrecDefault, applyAll, applyEach
   , Maybe (..), Functor (fmap), Monoid (mempty, mappend), Applicative (pure, (<*>), liftA2), Located
   , Coercible, coerce, fromString
   , unpackString, equalStrings, patternFail, runMain, constructorIndex, readInteger

@@ -3,7 +3,7 @@
 -- | Slices of bytes, and reading and writing them without decoding.
 module Lazuli.ByteString
   ( ByteString (..), byteAt, slice, whole, fromBytes, concatenate
-  , rawContents, rawLine, rawFile, rawPieces, putRaw, logRaw
+  , rawContents, rawLine, rawFile, rawPieces, inputPieces, putRaw, logRaw
   ) where
 
 import Lazuli.IO
@@ -60,10 +60,14 @@ chunksFrom chunk number = case chunk number of
   bytes -> if bytesLength bytes == 0 then [] else whole bytes : chunksFrom chunk (number + 1)
 
 rawContents :: IO ByteString
-rawContents = action $ \token input -> atNextByte token input $ \number bytes at ->
-  let later = if bytesLength bytes == 0 then [] else chunksFrom inputChunk (number + 1)
-      !contents = concatenate (restOf bytes at : later)
-   in Outcome token Taken contents
+rawContents = inputPieces >>= \pieces -> pure $! concatenate pieces
+
+-- | The rest of the input, which is read only as far as it is demanded.
+inputPieces :: IO [ByteString]
+inputPieces = action $ \token input -> case input of
+  Taken -> taken
+  _ -> Outcome token Taken $ atNextByte token input $ \number bytes at ->
+    restOf bytes at : if bytesLength bytes == 0 then [] else chunksFrom inputChunk (number + 1)
 
 restOf :: Bytes -> Int -> ByteString
 restOf bytes at = Slice bytes at (bytesLength bytes - at)

@@ -56,7 +56,7 @@ machineFromTo first limit = build $ \cons nil ->
   let go !n = cons n (if n == limit then nil else go (n + 1))
    in if first > limit then nil else go first
 
-machineFromThenTo :: (Num a, Ord a) => a -> a -> a -> [a]
+machineFromThenTo :: (Coercible a Int, Num a, Ord a) => a -> a -> a -> [a]
 {-# INLINE machineFromThenTo #-}
 machineFromThenTo first second limit = build $ \cons nil ->
   let !step = second - first
@@ -66,13 +66,13 @@ machineFromThenTo first second limit = build $ \cons nil ->
    in if (if rising then first > limit else first < limit) then nil else go first
 
 -- | What whole strides leave of a distance. Both are unsigned.
-leftOver :: a -> a -> a
+leftOver :: Coercible a Int => a -> a -> a
 {-# INLINE leftOver #-}
 leftOver distance stride =
   coerce (if leUnsigned (coerce stride) 1 then 0 else remUnsigned (coerce distance) (coerce stride))
 
 -- | Converts between Int and an unsigned type, where both must agree on the value.
-sameNatural :: String -> a -> b
+sameNatural :: (Coercible a Int, Coercible a b) => String -> a -> b
 {-# INLINE sameNatural #-}
 sameNatural function n = if ltInt (coerce n) 0 then badEnum function else coerce n
 

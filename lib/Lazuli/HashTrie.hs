@@ -13,7 +13,7 @@ import Lazuli.Hash (mix)
 import Lazuli.Monad (Semigroup (..), stimesIdempotentMonoid)
 import Lazuli.Prim
 import Lazuli.Radix (bitOf, hasDigit, slotOf)
-import Lazuli.Read (readsApplied)
+import Lazuli.Read (Read (..), readApplied, readListPrecDefault)
 
 -- | A branch has a bit for each digit that has a child, and the children, which are evaluated and not Empty. There may
 -- be spare items after them. A leaf starts with its hash. So does a clash, which holds two leaves or more.
@@ -318,7 +318,8 @@ instance (Show k, Show v) => Show (HashMap k v) where
   showsPrec precedence trie = showParen (precedence > 10) (showString "fromList " . shows (listOf (,) trie))
 
 instance (Eq k, Hashable k, Read k, Read v) => Read (HashMap k v) where
-  readsPrec = readsApplied "fromList" (collect Box (\_ new _ -> Box new))
+  readPrec = readApplied "fromList" (collect Box (\_ new _ -> Box new))
+  readListPrec = readListPrecDefault
 
 instance (NFData k, NFData v) => NFData (HashMap k v) where
   rnf trie = foldStrictly (\_ _ key x -> rnf key `seq` rnf x) () trie

@@ -9,7 +9,7 @@ module Lazuli.IO
   ( IO, IOError, FilePath, runMain, userError, ioError
   , putChar, putStr, putStrLn, print
   , getArgs, getChar, getLine, getContents, interact, readIO, readLn, isEOF, readFile
-  , Input (..), Outcome (..), action, output, stop, atNextByte, fileChunks
+  , Input (..), Outcome (..), action, output, stop, taken, atNextByte, fileChunks
   ) where
 
 import Lazuli.Base
@@ -62,6 +62,7 @@ instance Monad IO where
   {-# INLINE (>>=) #-}
   {-# INLINE foldActions #-}
   foldActions f start xs = foldActionsOnce f start xs
+  isSequential _ = True
   m >>= f = action $ \token input -> case perform m token input of
     Outcome token' input' x -> perform (f x) token' input'
 

@@ -16,7 +16,7 @@ import Lazuli.Monad (Semigroup (..), stimesIdempotentMonoid)
 import Lazuli.Ord (turn)
 import Lazuli.Patricia
 import Lazuli.Prim
-import Lazuli.Read (readsApplied)
+import Lazuli.Read (Read (..), readApplied, readListPrecDefault)
 import Lazuli.Sorted
 
 type Key = Int
@@ -484,7 +484,8 @@ instance Show IntSet where
   showsPrec precedence set = showParen (precedence > 10) (showString "fromList " . shows (toAscList set))
 
 instance Read IntSet where
-  readsPrec = readsApplied "fromList" fromKeys
+  readPrec = readApplied "fromList" fromKeys
+  readListPrec = readListPrecDefault
 
 instance Semigroup IntSet where
   (<>) = union

@@ -107,10 +107,9 @@ instance Key Word where
   toWord n = coerce n
   fromWord n = coerce n
 
--- | For a type that is held as an Int.
-putLow :: Int -> a -> Draft -> Draft
+putLow :: Integral a => Int -> a -> Draft -> Draft
 {-# INLINE putLow #-}
-putLow count n draft = putBits count (lowBits count (coerce n)) draft
+putLow count n draft = putBits count (lowBits count (fromIntegral n)) draft
 
 getLow :: Num a => Int -> Bytes -> Int -> Got a
 {-# INLINE getLow #-}
@@ -127,8 +126,8 @@ instance Key Int64 where
   put n draft = putLow 64 n draft
   get bytes at = getLow 64 bytes at
   formWithin _ _ = OneWord
-  toWord n = coerce n
-  fromWord n = coerce n
+  toWord n = fromIntegral n
+  fromWord n = fromIntegral n
 
 instance Key Word32 where
   put n draft = putLow 32 n draft

@@ -1,7 +1,8 @@
 {-# LANGUAGE NoImplicitPrelude #-}
 
 -- | Haskell's lexemes, for 'lex' and the instances of Read. A scanner gives what it found and the rest.
-module Lazuli.Lex (ReadS, Numeral (..), lex, lexLitChar, readLitChar, scanNumeral, scanChar, scanString) where
+module Lazuli.Lex
+  (ReadS, Numeral (..), lex, isPunctuationMark, lexLitChar, readLitChar, scanNumeral, scanChar, scanString) where
 
 import Lazuli.Base
 import Lazuli.Char
@@ -9,9 +10,8 @@ import Lazuli.List
 import Lazuli.Num
 import Lazuli.Ord
 import Lazuli.Prim
+import Lazuli.ReadP (ReadS)
 import Lazuli.Text
-
-type ReadS a = String -> [(a, String)]
 
 -- | A whole number, or one with a point or an exponent: digits and the power of ten that scales them.
 data Numeral = Whole !Integer | Scaled !Integer !Integer
@@ -20,24 +20,33 @@ lex :: ReadS String
 lex input = case dropWhile isSpace input of
   [] -> [([], [])]
   text@(c : rest)
-    | c == '\'' -> quotedSpelling scanChar text
-    | c == '"' -> quotedSpelling scanString text
+    | c == '\'' -> quotedSpelling scanChar c rest
+    | c == '"' -> quotedSpelling scanString c rest
     | isDigit c -> [(numeralSpelling text, after) | (_, after) <- scanNumeral text]
-    | c `elem` ",;()[]{}`" -> [([c], rest)]
+    | isPunctuationMark c -> [([c], rest)]
     | isAlpha c || c == '_' -> [span (\d -> isAlphaNum d || d == '_' || d == '\'') text]
     | isOperatorChar c -> [span isOperatorChar text]
     | otherwise -> []
+
+isPunctuationMark :: Char -> Bool
+{-# NOINLINE isPunctuationMark #-}
+isPunctuationMark c = c `elem` ",;()[]{}`"
 
 isOperatorChar :: Char -> Bool
 isOperatorChar c
   | isAscii c = c `elem` "!#$%&*+./<=>?@\\^|-~:"
   | otherwise = inCategories 11 12 c || inCategories 17 21 c
 
--- | The shortest prefix that ends in a quote and that the scanner accepts.
-quotedSpelling :: ReadS a -> ReadS String
-quotedSpelling scan text = [(head (filter (not . null . scan) candidates), rest) | (_, rest) <- scan text]
+-- | Up to the closing quote, if the scanner accepts that much.
+quotedSpelling :: ReadS a -> Char -> ReadS String
+quotedSpelling scan quote body = [(quote : go body, rest) | (_, rest) <- scan (quote : body)]
   where
-    candidates = [take n text | (n, c) <- zip (iterate (+ 1) 1) text, c == head text]
+    go ('\\' : '^' : c : rest) = '\\' : '^' : c : go rest
+    go ('\\' : c : rest) = '\\' : c : if isSpace c then gap rest else go rest
+    go (c : rest) | c /= quote = c : go rest
+    go _ = [quote]
+    gap (c : rest) = c : if c == '\\' then go rest else gap rest
+    gap [] = []
 
 -- | The numeral that starts the text. This looks no further than 'scanNumeral'.
 numeralSpelling :: String -> String

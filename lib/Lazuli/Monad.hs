@@ -76,14 +76,14 @@ class Applicative m => Monad m where
   -- | 'foldM' over a list.
   foldActions :: (b -> a -> m b) -> b -> [a] -> m b
 
-  -- | Whether this is ST, perhaps under another name. The argument is not evaluated.
-  isST :: m a -> Bool
+  -- | Whether this is IO or ST, perhaps under another name. The argument is not evaluated.
+  isSequential :: m a -> Bool
 
   {-# INLINE (>>) #-}
   {-# INLINE foldActions #-}
   a >> b = a >>= \_ -> b
   return = pure
-  isST _ = False
+  isSequential _ = False
   foldActions f start list = go start list
     where
       go acc [] = return acc

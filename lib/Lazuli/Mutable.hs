@@ -28,12 +28,22 @@ deriving via Array instance Storage e (STArray s)
 
 deriving via UArray instance Unboxed e => Storage e (STUArray s)
 
--- | A program cannot name this class, so each array is a 'Mutable' and each monad is ST.
-class (Monad m, Storage e a) => InST a e m
+-- | A program cannot name this class.
+class (Monad m, Storage e a) => InST a e m where
+  operate :: a i e -> (Mutable a i e -> Token -> Step x) -> m x
+  givingArray :: (Token -> Step (Mutable a i e)) -> m (a i e)
 
-instance InST (STArray s) e (ST s)
+instance InST (STArray s) e (ST s) where
+  {-# INLINE operate #-}
+  {-# INLINE givingArray #-}
+  operate (STArray a) operation = action (\token -> operation a token)
+  givingArray step = action (coerce step)
 
-instance Unboxed e => InST (STUArray s) e (ST s)
+instance Unboxed e => InST (STUArray s) e (ST s) where
+  {-# INLINE operate #-}
+  {-# INLINE givingArray #-}
+  operate (STUArray a) operation = action (\token -> operation a token)
+  givingArray step = action (coerce step)
 
 class InST a e m => MArray a e m where
   getBounds :: Ix i => a i e -> m (i, i)
@@ -52,10 +62,6 @@ instance MArray (STArray s) e (ST s)
 
 instance Unboxed e => MArray (STUArray s) e (ST s)
 
-operate :: InST a e m => a i e -> (Mutable a i e -> Token -> Step x) -> m x
-{-# INLINE operate #-}
-operate a operation = coerce (action (\token -> operation (coerce a) token))
-
 -- | The function makes a store of the given size. It runs after the token is touched, and so once for each array.
 create :: (InST a e m, Ix i) => (i, i) -> (Int -> Store a e) -> m (a i e)
 {-# INLINE create #-}
@@ -63,7 +69,7 @@ create limits new = createOn (checkedGrid limits) limits new
 
 createOn :: InST a e m => Grid -> (i, i) -> (Int -> Store a e) -> m (a i e)
 {-# INLINE createOn #-}
-createOn grid limits new = coerce $ action $ \token -> case limits of
+createOn grid limits new = givingArray $ \token -> case limits of
   (low, high) -> case grid of
     Grid size top rows left columns -> case touch token of
       Box next -> let !store = new size in withNewCell store next (Mutable low high size top rows left columns)
@@ -102,7 +108,11 @@ unsafeWrite a at x = operate a (\(Mutable _ _ size _ _ _ _ _ cell) token -> writ
 -- | The array as it is now, with a function of its store.
 snapshot :: InST a e m => (Int -> Store a e -> Store b e) -> a i e -> m (Shaped b i e)
 {-# INLINE snapshot #-}
-snapshot keep a = operate a $ \(Mutable low high size top rows left columns _ cell) token ->
+snapshot keep a = operate a (\mutable token -> freezeBy keep mutable token)
+
+freezeBy :: (Int -> Store a e -> Store b e) -> Mutable a i e -> Token -> Step (Shaped b i e)
+{-# INLINE freezeBy #-}
+freezeBy keep (Mutable low high size top rows left columns _ cell) token =
   let !store = cellOpen cell token
       !kept = keep size store
    in done token (Shaped low high size top rows left columns kept)
@@ -122,7 +132,7 @@ thaw a = createOn (gridOfArray a) (bounds a) (\size -> convert size (storeOf a))
 
 getElems :: (MArray a e m, Ix i) => a i e -> m [e]
 {-# INLINE getElems #-}
-getElems a = snapshot (\_ store -> copyStore store) a >>= \frozen -> return (items (unshaped frozen))
+getElems a = snapshot (\_ store -> copyStore store) a >>= \frozen -> return (shapedItems frozen)
 
 getAssocs :: (MArray a e m, Ix i) => a i e -> m [(i, e)]
 getAssocs a = getBounds a >>= \limits -> getElems a >>= \xs -> return (zip (range limits) xs)
@@ -138,12 +148,8 @@ mapIndices limits f a = mapM (readArray a . f) (range limits) >>= newListArray l
 
 runSTArray :: (forall s. ST s (STArray s i e)) -> Array i e
 {-# INLINE runSTArray #-}
-runSTArray m = unshaped (runST (m >>= \a -> coerce (inPlace a)))
+runSTArray m = Array (runST (m >>= snapshot (\_ store -> coerce store)))
 
 runSTUArray :: (forall s. ST s (STUArray s i e)) -> UArray i e
 {-# INLINE runSTUArray #-}
-runSTUArray m = coerce (runSTArray (coerce m))
-
-inPlace :: STArray s i e -> ST s (Shaped (STArray s) i e)
-{-# INLINE inPlace #-}
-inPlace a = snapshot (\_ store -> store) a
+runSTUArray m = UArray (runST (m >>= \(STUArray a) -> action (freezeBy (\_ store -> coerce store) a)))

@@ -3,20 +3,20 @@
 -- | The types that the compiler knows, and the primitives of src/base/primitives.def at those types.
 module Lazuli.Prim where
 
--- These four share one representation, so 'coerce' converts between them.
 data Int
-data Word
-data Word64
-data Char
+newtype Word = WordOf Int
+newtype Word64 = Word64Of Int
+newtype Char = CharOf Int
 
 -- A Float is held in the low half of a Double.
 data Double
 data Float
 
+-- | An object that only primitives look into.
 data Bytes
 
--- | The elements of an array.
-data Items a
+-- | One that holds the elements of an array.
+newtype Items a = ItemsOf Bytes
 
 data Bool = False | True
 
@@ -26,7 +26,14 @@ data Box a = Box a
 -- | Big holds only what Small cannot.
 data Integer = Small !Int | Big !Bytes
 
-foreign import prim "Coerce" coerce :: a -> b
+-- | The solver decides which types it holds for, and gives them all this instance.
+class Coercible a b
+
+instance Coercible a b
+
+-- | The library has no other conversion, and so cannot show the optimiser a value under a false type.
+foreign import prim "Coerce" coerce :: Coercible a b => a -> b
+
 foreign import prim "Lazy" lazy :: a -> a
 foreign import prim "Spark" spark :: a -> Int
 foreign import prim "SparkedList" sparkedList :: Int -> Int

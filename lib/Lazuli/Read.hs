@@ -1,9 +1,9 @@
 {-# LANGUAGE NoImplicitPrelude #-}
 
--- | The class Read and its instances.
+-- | The class Read and its instances. They take the steps that GHC's do, which decide the order of several parses.
 module Lazuli.Read
-  ( Read (..), ReadPrec (..), reads, read, readParen, parseWhole, readsApplied, readsDerived, readsField, readsList
-  , afterLexemes
+  ( Read (..), reads, read, readParen, parseWhole, token, parens, readListDefault, readListPrecDefault
+  , readsList, readApplied, readsApplied, readDerived, readConstructor, readField
   ) where
 
 import Lazuli.Base
@@ -11,9 +11,13 @@ import Lazuli.Char
 import Lazuli.Float ()
 import Lazuli.Lex
 import Lazuli.List
+import Lazuli.Monad
 import Lazuli.Num
 import Lazuli.Ord
 import Lazuli.Prim
+import Lazuli.ReadP (skip, skipSpaces)
+import qualified Lazuli.ReadP as P
+import Lazuli.ReadPrec
 import Lazuli.Ratio
 import Lazuli.Real
 import Lazuli.Text
@@ -24,15 +28,19 @@ class Read a where
   readPrec :: ReadPrec a
   readListPrec :: ReadPrec [a]
 
-  readsPrec = case readPrec of ReadPrec parser -> parser
-  readList = readsList reads
-  readPrec = ReadPrec readsPrec
-  readListPrec = ReadPrec (\_ -> readList)
+  readsPrec level = readPrec_to_S readPrec level
+  readList = readPrec_to_S readListPrecDefault minPrec
+  readPrec = readS_to_Prec readsPrec
+  readListPrec = readS_to_Prec (\_ -> readList)
 
-newtype ReadPrec a = ReadPrec (Int -> ReadS a)
+readListDefault :: Read a => ReadS [a]
+readListDefault = readPrec_to_S readListPrec minPrec
+
+readListPrecDefault :: Read a => ReadPrec [a]
+readListPrecDefault = bracketed readPrec
 
 readsList :: ReadS a -> ReadS [a]
-readsList item = readParen False (bracketed item)
+readsList item = readPrec_to_S (bracketed (readS_to_Prec (\_ -> item))) minPrec
 
 reads :: Read a => ReadS a
 reads = readsPrec 0
@@ -58,73 +66,133 @@ readParen :: Bool -> ReadS a -> ReadS a
 {-# NOINLINE readParen #-}
 readParen needed parse text = if needed then enclosed else parse text ++ enclosed
   where
-    enclosed =
-      [(x, rest) | inner <- punctuation '(' text, (x, end) <- readParen False parse inner, rest <- punctuation ')' end]
+    enclosed = [(x, rest) | ("(", inner) <- lex text, (x, end) <- readParen False parse inner, (")", rest) <- lex end]
 
--- | Parses at the given precedence, or at the lowest inside parentheses.
-atPrecedence :: (Int -> ReadS a) -> Int -> ReadS a
-{-# NOINLINE atPrecedence #-}
-atPrecedence parse precedence text = case dropWhile isSpace text of
-  start@('(' : _) -> readParen True (parse 0 . dropWhile isSpace) start
-  start -> parse precedence start
+-- Lexemes and brackets
 
-punctuation :: Char -> String -> [String]
-punctuation mark text = case dropWhile isSpace text of
-  c : rest | c == mark -> [rest]
-  _ -> []
-
-keyword :: String -> String -> [String]
-keyword word text = [rest | (found, rest) <- lex text, found == word]
-
--- | A derived 'readsPrec', from its constructors' parsers at each precedence.
-readsDerived :: (Int -> [ReadS a]) -> Int -> ReadS a
-{-# NOINLINE readsDerived #-}
-readsDerived parsers precedence text = readParen True (bare 0) text ++ bare precedence text
+-- | The spelling of the next lexeme. Where a longer one could begin so, the parser looks ahead once for each way.
+token :: ReadPrec String
+{-# NOINLINE token #-}
+token = lift $ skipSpaces >> P.look >>= \text -> case lex text of
+  [(word, _)] -> word <$ (skip word >> ahead word)
+  _ -> P.pfail
   where
-    bare level rest = concatMap (\parse -> parse rest) (parsers level)
+    ahead word = case word of
+      first : others
+        | isDigit first -> afterDigits others
+        | null others && not (isPunctuationMark first) -> () <$ P.look
+      _ -> pure ()
+    afterDigits others = case dropWhile isDigit others of
+      [] -> () <$ (P.look >> P.look)
+      '.' : fraction | null (dropWhile isDigit fraction) -> () <$ P.look
+      _ -> pure ()
 
--- | The steps of a derived instance, from the parses so far to the next ones.
-afterLexemes :: [String] -> [(a, String)] -> [(a, String)]
-{-# NOINLINE afterLexemes #-}
-afterLexemes [] parses = parses
-afterLexemes (word : others) parses = afterLexemes others [(x, rest) | (x, text) <- parses, rest <- keyword word text]
+expect :: [String] -> ReadPrec ()
+expect [] = pure ()
+expect (word : others) = token >>= \found -> if found == word then expect others else pfail
 
-readsField :: Read a => [String] -> Int -> [(a -> b, String)] -> [(b, String)]
-{-# NOINLINE readsField #-}
-readsField before precedence parses =
-  [(f x, rest) | (f, text) <- afterLexemes before parses, (x, rest) <- readsPrec precedence text]
+parens, inParentheses :: ReadPrec a -> ReadPrec a
+{-# NOINLINE parens #-}
+{-# NOINLINE inParentheses #-}
+parens parser = lift skipSpaces >> (parser +++ inParentheses (parens parser))
+inParentheses parser = mark '(' >> reset parser >>= \x -> lift skipSpaces >> mark ')' >> pure x
+  where
+    mark wanted = get >>= \c -> if c == wanted then pure () else pfail
 
-bracketed :: ReadS a -> ReadS [a]
+bracketed :: ReadPrec a -> ReadPrec [a]
 {-# NOINLINE bracketed #-}
-bracketed item text = concatMap (\body -> closed [] body ++ items [] body) (punctuation '[' text)
+bracketed item = parens (expect ["["] >> (([] <$ expect ["]"]) +++ items []))
   where
-    closed reversed at = [(reverse reversed, rest) | rest <- punctuation ']' at]
-    items reversed at = case item at of
-      [only] -> following reversed only
-      parses -> concatMap (following reversed) parses
-    following reversed (x, at) = case punctuation ',' at of
-      [rest] -> items (x : reversed) rest
-      _ -> closed (x : reversed) at
+    items reversed = reset item >>= \x -> token >>= \mark -> case mark of
+      "," -> items (x : reversed)
+      "]" -> pure (reverse (x : reversed))
+      _ -> pfail
+
+-- | The value of a lexeme that the scanner accepts.
+scanned :: ReadS a -> String -> ReadPrec a
+scanned scan word = case scan word of
+  [(x, _)] -> pure x
+  _ -> pfail
+
+-- Constructors
+
+readDerived :: [ReadPrec a] -> ReadPrec a
+{-# NOINLINE readDerived #-}
+readDerived constructors = parens (choice constructors)
+
+-- | From its precedence, the lexemes that end it, and its fields.
+readConstructor :: Int -> [String] -> ReadPrec a -> ReadPrec a
+{-# NOINLINE readConstructor #-}
+readConstructor level after fields = prec level (fields >>= \x -> x <$ expect after)
+
+-- | Adds a field, which follows some lexemes.
+readField :: Read a => [String] -> Int -> ReadPrec (a -> b) -> ReadPrec b
+{-# NOINLINE readField #-}
+readField before level earlier = earlier <*> (expect before >> atLevel level readPrec)
+
+unary :: Read a => String -> (a -> b) -> ReadPrec b
+unary name make = prec 10 (readField [name] 11 (pure make))
+
+-- | Reads a name and its one argument, such as @fromList [1,2]@.
+readApplied :: Read a => String -> (a -> b) -> ReadPrec b
+readApplied name make = parens (unary name make)
+
+-- | Likewise, where GHC's instance defines 'readsPrec'.
+readsApplied :: Read a => String -> (a -> b) -> Int -> ReadS b
+readsApplied name make level = readParen (level > 10) $ \text ->
+  [(make x, rest) | (word, field) <- lex text, word == name, (x, rest) <- readsPrec 11 field]
+
+nullary :: [(String, a)] -> ReadPrec a
+nullary names = token >>= \word -> maybe pfail pure (lookup word names)
+
+instance Read Bool where
+  readPrec = parens (nullary [("False", False), ("True", True)])
+  readListPrec = readListPrecDefault
+
+instance Read Ordering where
+  readPrec = parens (nullary [("LT", LT), ("EQ", EQ), ("GT", GT)])
+  readListPrec = readListPrecDefault
+
+instance Read a => Read (Maybe a) where
+  readPrec = readDerived [nullary [("Nothing", Nothing)], unary "Just" Just]
+  readListPrec = readListPrecDefault
+
+instance (Read a, Read b) => Read (Either a b) where
+  readPrec = readDerived [unary "Left" Left, unary "Right" Right]
+  readListPrec = readListPrecDefault
 
 -- Numbers
 
 -- | GHC accepts a minus sign at any precedence.
-signed :: Num a => ReadS a -> Int -> ReadS a
-signed magnitude = atPrecedence $ \_ text -> case text of
-  '-' : digits -> [(negate x, rest) | (x, rest) <- magnitude (dropWhile isSpace digits)]
-  _ -> magnitude text
+number :: Num a => ReadS a -> ReadPrec a
+number magnitude = signed negate magnitude
 
-readsInteger :: Int -> ReadS Integer
-readsInteger = signed (\text -> [(n, rest) | (Whole n, rest) <- scanNumeral text])
+signed :: (a -> a) -> ReadS a -> ReadPrec a
+{-# NOINLINE signed #-}
+signed minus magnitude = parens $
+  token >>= \word -> if word == "-" then fmap minus (token >>= scanned magnitude) else scanned magnitude word
 
-readsIntegral :: Num a => Int -> ReadS a
-readsIntegral precedence text = [(fromInteger n, rest) | (n, rest) <- readsInteger precedence text]
+-- | A plain numeral has one parse, so it needs no steps.
+readsNumber :: Num a => ReadS a -> Int -> ReadS a
+readsNumber magnitude = readsSigned negate magnitude
 
-readsFloating :: Fractional a => Int -> ReadS a
-readsFloating = signed $ \text -> case scanNumeral text of
+readsSigned :: (a -> a) -> ReadS a -> Int -> ReadS a
+{-# NOINLINE readsSigned #-}
+readsSigned minus magnitude level text = case text of
+  first : _ | isDigit first -> magnitude text
+  '-' : digits@(first : _) | isDigit first -> [(minus x, rest) | (x, rest) <- magnitude digits]
+  _ -> readPrec_to_S (signed minus magnitude) level text
+
+integral :: Num a => ReadS a
+{-# NOINLINE integral #-}
+integral text = [(fromInteger n, rest) | (Whole n, rest) <- scanNumeral text]
+
+floating :: Fractional a => ReadS a
+{-# NOINLINE floating #-}
+floating text = case scanNumeral text of
   [(Whole n, rest)] -> [(fromRational (n :% 1), rest)]
   [(Scaled n e, rest)] -> [(scaled n e, rest)]
-  _ -> [(0 / 0, rest) | rest <- keyword "NaN" text] ++ [(1 / 0, rest) | rest <- keyword "Infinity" text]
+  _ -> [(0 / 0, rest) | ("NaN", rest) <- lex text] ++ [(1 / 0, rest) | ("Infinity", rest) <- lex text]
   where
     -- A huge exponent is not worth computing.
     scaled n e
@@ -134,130 +202,133 @@ readsFloating = signed $ \text -> case scanNumeral text of
       | otherwise = fromRational (n % 10 ^ negate e)
 
 instance Read Integer where
-  readsPrec = readsInteger
+  readsPrec = readsNumber integral
+  readPrec = number integral
+  readListPrec = readListPrecDefault
 
 instance Read Int where
-  readsPrec = readsIntegral
+  readsPrec = readsNumber integral
+  readPrec = number integral
+  readListPrec = readListPrecDefault
 
 instance Read Word where
-  readsPrec = readsIntegral
+  readsPrec = readsNumber integral
 
 instance Read Word64 where
-  readsPrec = readsIntegral
+  readsPrec = readsNumber integral
 
 instance Read Double where
-  readsPrec = readsFloating
+  readsPrec = readsNumber floating
+  readPrec = number floating
+  readListPrec = readListPrecDefault
 
 instance Read Float where
-  readsPrec = readsFloating
+  readsPrec = readsNumber floating
+  readPrec = number floating
+  readListPrec = readListPrecDefault
 
 instance (Integral a, Read a) => Read (Ratio a) where
-  readsPrec precedence = readParen (precedence > 7) $ \text ->
-    [(n % d, rest) | (n, a) <- readsPrec 8 text, b <- keyword "%" a, (d, rest) <- readsPrec 8 b]
+  readPrec = parens (prec 7 (readField ["%"] 8 (readField [] 8 (pure (%)))))
+  readListPrec = readListPrecDefault
 
 -- Text and lists
 
 instance Read Char where
-  readsPrec = atPrecedence (\_ -> scanChar)
-  readList = readParen False (\text -> scanString (dropWhile isSpace text) ++ bracketed reads text)
+  readPrec = parens (token >>= scanned scanChar)
+  readListPrec = parens ((token >>= scanned scanString) +++ readListPrecDefault)
+  readList = readListDefault
 
 instance Read a => Read [a] where
-  readsPrec _ = readList
-
--- Constructors
-
-nullary :: [(String, a)] -> ReadS a
-nullary names text = [(x, rest) | (word, rest) <- lex text, Just x <- [lookup word names]]
-
-unary :: Read a => String -> (a -> b) -> Int -> ReadS b
-unary name make precedence text =
-  [(make x, rest) | precedence <= 10, field <- keyword name text, (x, rest) <- readsPrec 11 field]
-
--- | Reads a name and its one argument, such as @fromList [1,2]@.
-readsApplied :: Read a => String -> (a -> b) -> Int -> ReadS b
-readsApplied name make = atPrecedence (unary name make)
-
-instance Read Bool where
-  readsPrec = atPrecedence (\_ -> nullary [("False", False), ("True", True)])
-
-instance Read Ordering where
-  readsPrec = atPrecedence (\_ -> nullary [("LT", LT), ("EQ", EQ), ("GT", GT)])
-
-instance Read a => Read (Maybe a) where
-  readsPrec = atPrecedence (\p text -> nullary [("Nothing", Nothing)] text ++ unary "Just" Just p text)
-
-instance (Read a, Read b) => Read (Either a b) where
-  readsPrec = atPrecedence (\p text -> unary "Left" Left p text ++ unary "Right" Right p text)
+  readPrec = readListPrec
+  readListPrec = readListPrecDefault
 
 -- Tuples
 
--- | Reads a comma and one more field.
-next :: Read a => ReadS (a -> b) -> ReadS b
-next earlier text = [(f x, rest) | (f, a) <- earlier text, b <- punctuation ',' a, (x, rest) <- reads b]
+tuple :: ReadPrec a -> ReadPrec a
+tuple fields = parens (lift skipSpaces >> inParentheses fields)
 
-first :: Read a => (a -> b) -> ReadS b
-first make text = [(make x, rest) | (x, rest) <- reads text]
+-- | Reads a comma and one more field.
+next :: Read a => ReadPrec a
+next = expect [","] >> readPrec
 
 instance Read () where
-  readsPrec _ = readParen True (\text -> [((), text)])
+  readPrec = tuple (pure ())
+  readListPrec = readListPrecDefault
 
 instance (Read a, Read b) => Read (a, b) where
-  readsPrec _ = readParen True (next (first (,)))
+  readPrec = tuple ((,) <$> readPrec <*> next)
+  readListPrec = readListPrecDefault
 
 instance (Read a, Read b, Read c) => Read (a, b, c) where
-  readsPrec _ = readParen True (next (next (first (,,))))
+  readPrec = tuple ((,,) <$> readPrec <*> next <*> next)
+  readListPrec = readListPrecDefault
 
 instance (Read a, Read b, Read c, Read d) => Read (a, b, c, d) where
-  readsPrec _ = readParen True (next (next (next (first (,,,)))))
+  readPrec = tuple ((,,,) <$> readPrec <*> next <*> next <*> next)
+  readListPrec = readListPrecDefault
 
 instance (Read a, Read b, Read c, Read d, Read e) => Read (a, b, c, d, e) where
-  readsPrec _ = readParen True (next (next (next (next (first (,,,,))))))
+  readPrec = tuple ((,,,,) <$> readPrec <*> next <*> next <*> next <*> next)
+  readListPrec = readListPrecDefault
 
 instance (Read a, Read b, Read c, Read d, Read e, Read f) => Read (a, b, c, d, e, f) where
-  readsPrec _ = readParen True (next (next (next (next (next (first (,,,,,)))))))
+  readPrec = tuple ((,,,,,) <$> readPrec <*> next <*> next <*> next <*> next <*> next)
+  readListPrec = readListPrecDefault
 
 instance (Read a, Read b, Read c, Read d, Read e, Read f, Read g) => Read (a, b, c, d, e, f, g) where
-  readsPrec _ = readParen True (next (next (next (next (next (next (first (,,,,,,))))))))
+  readPrec = tuple ((,,,,,,) <$> readPrec <*> next <*> next <*> next <*> next <*> next <*> next)
+  readListPrec = readListPrecDefault
 
 instance (Read a, Read b, Read c, Read d, Read e, Read f, Read g, Read h) => Read (a, b, c, d, e, f, g, h) where
-  readsPrec _ = readParen True . next . next . next . next . next . next . next $ first (,,,,,,,)
+  readPrec = tuple ((,,,,,,,) <$> readPrec <*> next <*> next <*> next <*> next <*> next <*> next <*> next)
+  readListPrec = readListPrecDefault
 
 instance
   (Read a, Read b, Read c, Read d, Read e, Read f, Read g, Read h, Read i)
   => Read (a, b, c, d, e, f, g, h, i) where
-  readsPrec _ = readParen True . next . next . next . next . next . next . next . next $ first (,,,,,,,,)
+  readPrec = tuple ((,,,,,,,,) <$> readPrec <*> next <*> next <*> next <*> next <*> next <*> next <*> next
+    <*> next)
+  readListPrec = readListPrecDefault
 
 instance
   (Read a, Read b, Read c, Read d, Read e, Read f, Read g, Read h, Read i, Read j)
   => Read (a, b, c, d, e, f, g, h, i, j) where
-  readsPrec _ = readParen True . next . next . next . next . next . next . next . next . next $ first (,,,,,,,,,)
+  readPrec = tuple ((,,,,,,,,,) <$> readPrec <*> next <*> next <*> next <*> next <*> next <*> next <*> next
+    <*> next <*> next)
+  readListPrec = readListPrecDefault
 
 instance
   (Read a, Read b, Read c, Read d, Read e, Read f, Read g, Read h, Read i, Read j, Read k)
   => Read (a, b, c, d, e, f, g, h, i, j, k) where
-  readsPrec _ = readParen True . next . next . next . next . next . next . next . next . next . next $ first (,,,,,,,,,,)
+  readPrec = tuple ((,,,,,,,,,,) <$> readPrec <*> next <*> next <*> next <*> next <*> next <*> next <*> next
+    <*> next <*> next <*> next)
+  readListPrec = readListPrecDefault
 
 instance
   (Read a, Read b, Read c, Read d, Read e, Read f, Read g, Read h, Read i, Read j, Read k, Read l)
   => Read (a, b, c, d, e, f, g, h, i, j, k, l) where
-  readsPrec _ = readParen True . next . next . next . next . next . next . next . next . next . next . next $
-    first (,,,,,,,,,,,)
+  readPrec = tuple ((,,,,,,,,,,,) <$> readPrec <*> next <*> next <*> next <*> next <*> next <*> next <*> next
+    <*> next <*> next <*> next <*> next)
+  readListPrec = readListPrecDefault
 
 instance
   (Read a, Read b, Read c, Read d, Read e, Read f, Read g, Read h, Read i, Read j, Read k, Read l, Read m)
   => Read (a, b, c, d, e, f, g, h, i, j, k, l, m) where
-  readsPrec _ = readParen True . next . next . next . next . next . next . next . next . next . next . next . next $
-    first (,,,,,,,,,,,,)
+  readPrec = tuple ((,,,,,,,,,,,,) <$> readPrec <*> next <*> next <*> next <*> next <*> next <*> next <*> next
+    <*> next <*> next <*> next <*> next <*> next)
+  readListPrec = readListPrecDefault
 
 instance
   (Read a, Read b, Read c, Read d, Read e, Read f, Read g, Read h, Read i, Read j, Read k, Read l, Read m, Read n)
   => Read (a, b, c, d, e, f, g, h, i, j, k, l, m, n) where
-  readsPrec _ = readParen True . next . next . next . next . next . next . next . next . next . next . next . next . next $
-    first (,,,,,,,,,,,,,)
+  readPrec = tuple ((,,,,,,,,,,,,,) <$> readPrec <*> next <*> next <*> next <*> next <*> next <*> next <*> next
+    <*> next <*> next <*> next <*> next <*> next <*> next)
+  readListPrec = readListPrecDefault
 
 instance
   (Read a, Read b, Read c, Read d, Read e, Read f, Read g, Read h, Read i,
    Read j, Read k, Read l, Read m, Read n, Read o)
   => Read (a, b, c, d, e, f, g, h, i, j, k, l, m, n, o) where
-  readsPrec _ = readParen True . next . next . next . next . next . next . next . next . next . next . next . next . next . next $
-    first (,,,,,,,,,,,,,,)
+  readPrec = tuple ((,,,,,,,,,,,,,,) <$> readPrec <*> next <*> next <*> next <*> next <*> next <*> next <*> next
+    <*> next <*> next <*> next <*> next <*> next <*> next <*> next)
+  readListPrec = readListPrecDefault

@@ -67,7 +67,7 @@ instance Monad (ST s) where
   {-# INLINE foldActions #-}
   m >>= f = action (\token -> case perform m token of Step next x -> perform (f x) next)
   foldActions f start xs = foldActionsOnce f start xs
-  isST _ = True
+  isSequential _ = True
 
 instance MonadFail (ST s) where
   fail message = action (\_ -> error message)

@@ -6,7 +6,7 @@ import Data.Foldable (Foldable (..))
 import Lazuli.Balance
 import Lazuli.Base (build)
 import Lazuli.Monad (Semigroup (..), stimesIdempotentMonoid)
-import Lazuli.Read (readsApplied)
+import Lazuli.Read (Read (..), readApplied, readListPrecDefault)
 import qualified Lazuli.Tree as Tree
 
 newtype Set a = Set (Map a ())
@@ -25,7 +25,8 @@ instance Show a => Show (Set a) where
   showsPrec precedence set = showParen (precedence > 10) (showString "fromList " . shows (toAscList set))
 
 instance (Ord a, Read a) => Read (Set a) where
-  readsPrec = readsApplied "fromList" (Set . Tree.fromEntries (\x -> (x, ())))
+  readPrec = readApplied "fromList" (Set . Tree.fromEntries (\x -> (x, ())))
+  readListPrec = readListPrecDefault
 
 instance Ord a => Semigroup (Set a) where
   Set a <> Set b = Set (Tree.union a b)

@@ -64,10 +64,10 @@ instance Storage e Array where
   {-# INLINE filled #-}
   blank size = filled size undefinedElement
   filled size x = coerce (newItems size x)
-  copyStore = coerce copyItems
-  put = coerce writeItem
-  get = coerce indexItem
-  getNow = coerce readItem
+  copyStore (Store items) = Store (copyItems items)
+  put store at x = coerce (writeItem (coerce store) at x)
+  get store at = indexItem (coerce store) at
+  getNow store at = readItem (coerce store) at
   isPacked _ = False
   holdsJust count (Store items) = itemCount items == count
 

@@ -14,7 +14,7 @@ import qualified Lazuli.List as List
 import Lazuli.Monad (Semigroup (..), liftA2, stimesIdempotentMonoid)
 import Lazuli.Ord (steer, turn)
 import Lazuli.Prim (Box (..))
-import Lazuli.Read (readsApplied)
+import Lazuli.Read (Read (..), readApplied, readListPrecDefault)
 
 -- One key
 
@@ -323,7 +323,8 @@ instance (Show k, Show a) => Show (Map k a) where
   showsPrec precedence tree = showParen (precedence > 10) (showString "fromList " . shows (toAscList tree))
 
 instance (Ord k, Read k, Read a) => Read (Map k a) where
-  readsPrec = readsApplied "fromList" (fromEntries id)
+  readPrec = readApplied "fromList" (fromEntries id)
+  readListPrec = readListPrecDefault
 
 instance Ord k => Semigroup (Map k a) where
   (<>) = union

@@ -12,7 +12,7 @@ import Lazuli.Monad (Semigroup (..), liftA2, stimesIdempotentMonoid)
 import Lazuli.Patricia (pivotBetween)
 import Lazuli.Prim
 import Lazuli.Radix
-import Lazuli.Read (readsApplied)
+import Lazuli.Read (Read (..), readApplied, readListPrecDefault)
 
 singleton :: Int -> a -> IntMap a
 {-# INLINE singleton #-}
@@ -315,7 +315,8 @@ instance Show a => Show (IntMap a) where
   showsPrec precedence trie = showParen (precedence > 10) (showString "fromList " . shows (toAscList trie))
 
 instance Read a => Read (IntMap a) where
-  readsPrec = readsApplied "fromList" (fromEntries id)
+  readPrec = readApplied "fromList" (fromEntries id)
+  readListPrec = readListPrecDefault
 
 instance Semigroup (IntMap a) where
   (<>) = union

@@ -57,15 +57,19 @@ previous bytes at = until (\place -> not (isTrailing (indexByte bytes place))) (
 
 -- | Nothing, unless the bytes are UTF-8.
 decoded :: ByteString -> Maybe Text
-decoded (Slice bytes from size) = go from
+decoded input = case decodedPrefix input of (text, Slice _ _ left) -> if left == 0 then Just text else Nothing
+
+-- | The longest valid start, and the rest.
+decodedPrefix :: ByteString -> (Text, ByteString)
+decodedPrefix (Slice bytes from size) = let !end = go from in (Text bytes from end, Slice bytes end (to - end))
   where
     !to = from + size
     go !at
-      | at == to = Just (Text bytes from to)
+      | at == to = at
       | indexByte bytes at < 0x80 = go (at + 1)
-      | width < 2 || width > min 4 (to - at) = Nothing
-      | not (all (isTrailing . indexByte bytes) [at + 1 .. at + width - 1]) = Nothing
-      | widthOf code /= width || code > 0x10ffff || isSurrogate (unsafeChr code) = Nothing
+      | width < 2 || width > min 4 (to - at) = at
+      | not (all (isTrailing . indexByte bytes) [at + 1 .. at + width - 1]) = at
+      | widthOf code /= width || code > 0x10ffff || isSurrogate (unsafeChr code) = at
       | otherwise = go (at + width)
       where
         width = leadingOnes (indexByte bytes at)

@@ -9,9 +9,8 @@ import Data.Char (intToDigit, isDigit, isUpper, ord, toLower, toUpper)
 import Data.Int
 import Data.Maybe (fromMaybe, isNothing)
 import Data.Word
-import Lazuli.Base (Same)
+import Lazuli.Base (Same (..))
 import Lazuli.Format
-import Lazuli.Prim (coerce)
 import Numeric
 import Numeric.Natural (Natural)
 import System.IO (Handle, hPutStr)
@@ -41,13 +40,13 @@ instance IsChar c => PrintfType [c] where
   printWith format arguments = map fromChar (render format (reverse arguments))
 
 instance Same a () => PrintfType (IO a) where
-  printWith format arguments = coerce <$> putStr (printWith format arguments)
+  printWith format arguments = asSame (putStr (printWith format arguments))
 
 instance (PrintfArg a, PrintfType r) => PrintfType (a -> r) where
   printWith format arguments x = printWith format (argument x : arguments)
 
 instance Same a () => HPrintfType (IO a) where
-  hPrintWith handle format arguments = coerce <$> hPutStr handle (printWith format arguments)
+  hPrintWith handle format arguments = asSame (hPutStr handle (printWith format arguments))
 
 instance (PrintfArg a, HPrintfType r) => HPrintfType (a -> r) where
   hPrintWith handle format arguments x = hPrintWith handle format (argument x : arguments)

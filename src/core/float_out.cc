@@ -2,9 +2,9 @@
 //
 //   \x -> ... let t = e in b ...   =>   let t = e in \x -> ... b ...      if e does not use x, and may loop
 //
-// A scrutinee or an alternative floats in the same way, and so do the cheap bindings that e needs. A list
-// from the library stays if it is used once, and is cheap or will fuse. This runs before inlining, and only
-// on the program's own code, which has no effects to move.
+// A scrutinee, an alternative or the call that makes a function floats in the same way, and so do the cheap
+// bindings that e needs. A list from the library stays if it is used once, and is cheap or will fuse. This
+// runs before inlining, and only on the program's own code, which has no effects to move.
 //
 // It runs once more when results have been unboxed. Then only a call of one of the program's own functions
 // floats, if it gives a number, which cannot leak. A loop's last call stays, since it runs once anyway.
@@ -180,6 +180,7 @@ class Floater {
           expr->kind == Kind::Lam ? name != nullptr && name->usage.is_join : child != expr->body;
       return is_tail ? exit : level;
     };
+    if (stage_ == Stage::Early) name_made_function(*expr, level);
     if (is_let(expr)) {
       plan_let(expr, level, exit);
       return;
@@ -194,6 +195,19 @@ class Floater {
       }
     }
     for_each_child(*expr, [&](Expr* child) { plan(child, level, exit_of(child)); });
+  }
+
+  // Splits a call with more arguments than its function takes, as `memo f x`, if its first part could float.
+  void name_made_function(Expr& call, Level level) {
+    const Var* head = call.kind == Kind::App ? head_of(&call) : nullptr;
+    if (head == nullptr || !head->is_global || head->role == Role::Foldr || !work_.may_loop(head)) return;
+    const Expr* function = known_[head].function;
+    if (function == nullptr || call.args.size() <= function->params.size()) return;
+    const auto later = call.args.begin() + std::ssize(function->params);
+    Expr* made = program_.app(call.body, {call.args.begin(), later});
+    if (lowest_level(made) == level) return;
+    Var* name = program_.new_var("t");
+    call = *program_.let(name, made, program_.app(program_.ref(name), {later, call.args.end()}));
   }
 
   // Such as `fail "..."` or `return 0`, which will be cheap once it is inlined.

@@ -2,8 +2,9 @@
 //
 //   let v = E[produce _ shape items] in ... consume _ v use ...   =>   ... E[use shape items] ...
 //
-// E is bindings, cases with one branch, and the readers of other vectors. lib/Lazuli/Vector/Slice.hs has the
-// two functions. They are NOINLINE until this has run, and are then inlined, so that list fusion does the
+// E is bindings, cases with one branch, and the readers of other vectors. The same holds for
+// `tryConsume`, which is no part of E since it may ignore its reader. lib/Lazuli/Vector/Slice.hs has the
+// three functions. They are NOINLINE until this has run, and are then inlined, so that list fusion does the
 // rest.
 
 #include "core/passes.h"
@@ -15,12 +16,13 @@ namespace lazuli::core {
 namespace {
 
 constexpr std::string_view kConsume = "Lazuli.Vector.Slice.consume";
+constexpr std::string_view kTryConsume = "Lazuli.Vector.Slice.tryConsume";
 constexpr std::string_view kProduce = "Lazuli.Vector.Slice.produce";
 
 class Fuser {
  public:
-  Fuser(Program& program, const Var* consume, const Var* produce)
-      : program_(program), consume_(consume), produce_(produce) {}
+  Fuser(Program& program, const Var* consume, const Var* try_consume, const Var* produce)
+      : program_(program), consume_(consume), try_consume_(try_consume), produce_(produce) {}
 
   void run() {
     for (Binding& global : program_.globals) {
@@ -45,7 +47,8 @@ class Fuser {
   Expr** only_use(const Expr* atom) { return atom->kind == Kind::Var ? used_once_[atom->var] : nullptr; }
 
   static bool calls(const Expr* expr, const Var* function) {
-    return expr->kind == Kind::App && head_of(expr) == function && expr->args.size() >= 3;
+    return function != nullptr && expr->kind == Kind::App && head_of(expr) == function &&
+           expr->args.size() >= 3;
   }
 
   // The call of `produce` that gives every result of `expr`, if there is one.
@@ -77,7 +80,7 @@ class Fuser {
 
   void visit(Expr*& expr) {
     for_each_child(*expr, [&](Expr*& child) { visit(child); });
-    Expr** vector = calls(expr, consume_) ? only_use(expr->args[1]) : nullptr;
+    Expr** vector = calls(expr, consume_) || calls(expr, try_consume_) ? only_use(expr->args[1]) : nullptr;
     Expr* call = vector != nullptr ? producer(*vector) : nullptr;
     if (call == nullptr) return;
     call->body = expr->args[2];
@@ -88,6 +91,7 @@ class Fuser {
 
   Program& program_;
   const Var* consume_;
+  const Var* try_consume_;
   const Var* produce_;
   VarTable<Expr**> used_once_;
 };
@@ -106,9 +110,10 @@ const Var* release(Program& program, std::string_view name) {
 
 bool fuse_vectors(Program& program) {
   const Var* consume = release(program, kConsume);
+  const Var* try_consume = release(program, kTryConsume);
   const Var* produce = release(program, kProduce);
-  if (consume != nullptr && produce != nullptr) Fuser(program, consume, produce).run();
-  return consume != nullptr || produce != nullptr;
+  if (produce != nullptr) Fuser(program, consume, try_consume, produce).run();
+  return consume != nullptr || try_consume != nullptr || produce != nullptr;
 }
 
 }  // namespace lazuli::core

@@ -66,7 +66,7 @@ size_t code_size(const Expr* expr, size_t limit) {
 
 bool is_cold(const Var* global) {
   static constexpr auto kPrefixes =
-      std::to_array<std::string_view>({"Text.Printf.", "Numeric.", "Lazuli.Lex.", "Lazuli.Read.",
+      std::to_array<std::string_view>({"Text.Printf.", "Numeric.", "Lazuli.Lex.", "Lazuli.Read",
                                        "Lazuli.ShowFloat.", "Lazuli.Text.packString"});
   const auto starts = [&](std::string_view prefix) { return global->name.starts_with(prefix); };
   return global->is_library && std::ranges::any_of(kPrefixes, starts) && !starts("Numeric.Natural.");

@@ -35,7 +35,7 @@ Expr* Translator::use(const Entity& variable, const DictionaryList& dictionaries
     if (replacement != replacements_.end()) return expression(*replacement->second);
   }
   if (variable.kind == Entity::Kind::Method) return use_method(variable, dictionaries);
-  if (variable.primitive) return primitive(variable);
+  if (variable.primitive) return on_the_word_of(dictionaries, primitive(variable));
   const bool is_matched = variable.module == nullptr && !copies_.contains(variable.binding);
   if (is_matched) return pass(program_.ref(value_of(variable)), dictionaries);
   const types::EvidenceList& supplied = checker_.supplied(variable);

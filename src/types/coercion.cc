@@ -32,6 +32,21 @@ Predicate Solver::coercion(Type* from, Type* to) {
   return {coercible_, store_.apply(store_.predicate(coercible_, from).type, to)};
 }
 
+// Unwrapping would never show this of a recursive newtype.
+bool Solver::differ_only_in_phantoms(Type* from, Type* to, Position position) {
+  const Spine left = spine_of(from);
+  const Spine right = spine_of(to);
+  const Entity* head = left.head->constructor;
+  if (head == nullptr || head != right.head->constructor || head->kind != Entity::Kind::Newtype) return false;
+  const std::vector<Role>& roles = roles_.of(*head);
+  if (left.arguments.size() != roles.size() || right.arguments.size() != roles.size()) return false;
+  for (size_t i = 0; i < roles.size(); ++i) {
+    if (roles[i] != Role::Phantom && !store_.equal(left.arguments[i], right.arguments[i], position))
+      return false;
+  }
+  return true;
+}
+
 void Solver::reduce_coercion(const Wanted& wanted, const std::vector<Given>& givens, Care care, size_t depth,
                              std::vector<Wanted>& out) {
   const Position position = wanted.position;
@@ -46,7 +61,8 @@ void Solver::reduce_coercion(const Wanted& wanted, const std::vector<Given>& giv
     if (given == nullptr) given = find(givens, coercion(b, a), position);
     return given != nullptr;
   };
-  const bool holds = is_evident(sides[0], sides[1]) || is_evident(from, to);
+  const bool holds = is_evident(sides[0], sides[1]) || is_evident(from, to) ||
+                     differ_only_in_phantoms(sides[0], sides[1], position);
   const bool has_variables =
       is_polytype(from) || is_partial_newtype(from, scope) || is_partial_newtype(to, scope);
   bool is_open = std::ranges::any_of(

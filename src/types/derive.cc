@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <array>
-#include <map>
 
 #include "syntax/characters.h"
 #include "types/derive_key.h"
@@ -248,24 +247,19 @@ std::string lexemes_of(std::string_view text) {
   return format("({}[])", list);
 }
 
-// As in GHC, the shorter of two parses comes first. An infix constructor's parse starts with one that binds
-// more tightly, so that order is: the one in parentheses, then by falling precedence.
 std::string derive_read(const Entity& type) {
-  std::multimap<int, std::string, std::greater<>> parsers;
+  std::string list;
   for (const Entity* constructor : type.members) {
     const Notation notation = notation_of(*constructor);
-    std::string parses = format("[({}, s)]", derived_constructor_name(*constructor));
-    for (size_t i = 0; i < arity(*constructor); ++i) {
-      parses =
-          format("(readsField {} {} {})", lexemes_of(notation.texts[i]), notation.field_precedence, parses);
-    }
-    const int precedence = constructor->fields.empty() ? notation.precedence : kApplicationPrecedence + 1;
-    parsers.emplace(precedence, format("(\\s -> if d > {} then [] else afterLexemes {} {}) : ", precedence,
-                                       lexemes_of(notation.texts.back()), parses));
+    std::string parser = format("(pure {})", derived_constructor_name(*constructor));
+    for (size_t i = 0; i < arity(*constructor); ++i)
+      parser =
+          format("(readField {} {} {})", lexemes_of(notation.texts[i]), notation.field_precedence, parser);
+    int64_t precedence = constructor->fields.empty() ? notation.precedence : kApplicationPrecedence + 1;
+    if (arity(*constructor) == 0) precedence = INT64_MAX;
+    list += format("readConstructor {} {} {} : ", precedence, lexemes_of(notation.texts.back()), parser);
   }
-  std::string list;
-  for (const auto& [precedence, parser] : parsers) list += parser;
-  return format("readsPrec = readsDerived (\\d -> {}[])\n", list);
+  return format("readPrec = readDerived ({}[])\nreadListPrec = readListPrecDefault\n", list);
 }
 
 std::string derive_rnf(const Entity& type) {
@@ -501,7 +495,6 @@ const Rule* rule_for(const Instance& instance) {
 }
 
 // As in GHC, these neither look at the value nor use the instances of its fields. Nothing for another class.
-// This `coerce` is the primitive, which checks nothing.
 std::string_view methods_for_phantom(const Instance& instance) {
   const std::string_view name = instance.type_class->name.text();
   if (name == "Functor") return "fmap _ a = coerce a\n";

@@ -88,6 +88,7 @@ class Solver {
               std::vector<Wanted>& out);
   void reduce_coercion(const Wanted& wanted, const std::vector<Given>& givens, Care care, size_t depth,
                        std::vector<Wanted>& out);
+  bool differ_only_in_phantoms(Type* from, Type* to, Position position);
   void coerce_parts(const Wanted& wanted, Type* from, Type* to, const std::vector<Given>& givens, Care care,
                     size_t depth, std::vector<Wanted>& out);
   bool coerce_for_all(const Wanted& wanted, Type* from, Type* to, const std::vector<Given>& givens,

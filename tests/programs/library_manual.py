@@ -33,6 +33,7 @@ Results differ from GHC's in these places:
 | `Unbox`, `Vector`, `MVector`, `Uniform`, `UniformRange` | No instances but the library's |
 | Inserting an equal key in a `HashMap` | Replaces it. GHC keeps the old if both values are at one address |
 | `castDoubleToWord64`, `hash` | Every NaN has the bits of `0 / 0` |
+| `toChunks` of lazy `Text` from input | Chunks of about 32 kB. GHC's depend on how the bytes arrive |
 | `numCapabilities` | Always 64, since an answer must not depend on the cluster |
 | `getProgName` | Always `"Main"` |
 | `isProperSubmapOf` on `IntMap` | Always right. GHC 9.0 sometimes says `False` wrongly |

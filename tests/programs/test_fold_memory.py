@@ -33,3 +33,57 @@ main = readLn >>= \\n -> print ({pipeline} :: Int) >> print (n :: Int)
     done = subprocess.run([LAZULI, "eval", "--memory=64M", tmp_path / "Main.hs"], input="50000000", capture_output=True,
                           text=True, timeout=120)
     assert (done.returncode, done.stdout) == (0, "50000000\n" * 2), done.stderr
+
+
+def in_little_memory(tmp_path, text, given):
+    (tmp_path / "Main.hs").write_text(text)
+    done = subprocess.run([LAZULI, "eval", "--memory=64M", tmp_path / "Main.hs"], input=given, capture_output=True,
+                          timeout=120)
+    assert done.returncode == 0, done.stderr
+    return done.stdout.decode().strip()
+
+
+VECTORS = "import Control.Monad.ST\nimport Data.Word\nimport qualified Data.Vector.Unboxed as U\n"
+
+
+@pytest.mark.parametrize("pipeline, answer", [
+    ("U.head (U.filter (> 5) (U.enumFromTo 1 n))", "6"),
+    ("U.filter odd (U.enumFromTo 1 n) U.! 3", "7"),
+    ("U.generate n (* 2) U.!? 4", "Just 8"),
+    ("U.last (U.scanl' max 0 (U.enumFromN 1 n)) == n", "True"),
+    ("U.take 3 (U.map (* 2) (U.enumFromTo 1 n))", "[2,4,6]"),
+    ("U.sum (U.take 2 (U.drop (n - 5) (U.map (`mod` 10) (U.enumFromN (0 :: Int) n))))", "11"),
+    ("U.head (U.dropWhile (< 9) (U.iterateN n (+ 2) (0 :: Int)))", "10"),
+    ("U.sum (U.zipWith (-) (U.enumFromN 2 n) (U.enumFromN 1 n)) == n", "True"),
+    ("U.and (U.zipWith3 (\\a b c -> a + b == c) (U.replicate n 1) (U.enumFromN 0 n) (U.enumFromTo 1 n))", "True"),
+    ("let v = U.filter (< 3) (U.enumFromN (0 :: Int) n) in (v, v)", "([0,1,2],[0,1,2])"),
+    ("let v = U.uniq (U.generate n signum) in (v, v)", "([0,1],[0,1])"),
+])
+def test_only_the_part_of_a_vector_that_is_kept_is_made(tmp_path, pipeline, answer):
+    program = VECTORS + f"main = (readLn :: IO Int) >>= \\n -> print ({pipeline})\n"
+    assert in_little_memory(tmp_path, program, b"50000000") == answer
+
+
+@pytest.mark.parametrize("making", [
+    "U.replicateM n (fromIntegral . fromEnum <$> getChar)",
+    "U.unfoldrNM n (\\_ -> (\\c -> Just (fromIntegral (fromEnum c), ())) <$> getChar) ()",
+    "return (runST (U.generateM n (\\i -> return (fromIntegral (120 + 256 * i)))))",
+])
+def test_an_unboxed_vector_that_a_monad_makes_stays_unboxed(tmp_path, making):
+    program = VECTORS + f"main = readLn >>= \\n -> {making} >>= print . U.length . U.filter (== (120 :: Word8))\n"
+    assert in_little_memory(tmp_path, program, b"5000000\n" + b"x" * 5_000_000) == "5000000"
+
+
+@pytest.mark.parametrize("modules, letters", [
+    (["Data.ByteString.Lazy.Char8"], 100_000_000), (["Data.Text.Lazy", "Data.Text.Lazy.IO"], 40_000_000)])
+def test_lazy_input_is_not_read_whole(tmp_path, modules, letters):
+    program = "".join(f"import qualified {module} as L\n" for module in modules)
+    program += "main = L.getContents >>= print . sum . map L.length . L.lines\n"
+    assert in_little_memory(tmp_path, program, ("aé€😀" * 10 + "\n").encode() * 1_000_000) == str(letters)
+
+
+@pytest.mark.parametrize("tail", [b"\xe2\x82", b"\xff" + b"a" * 100_000], ids=["cut short", "bad byte"])
+def test_lazy_text_fails_where_its_input_is_not_utf8(tmp_path, tail):
+    (tmp_path / "Main.hs").write_text("import qualified Data.Text.Lazy.IO as L\nmain = L.interact id\n")
+    done = subprocess.run([LAZULI, "eval", tmp_path / "Main.hs"], input=b"ok" + tail, capture_output=True, timeout=120)
+    assert done.returncode == 1 and b"not valid UTF-8" in done.stderr

@@ -1,3 +1,4 @@
+{-# LANGUAGE AllowAmbiguousTypes #-}
 {-# LANGUAGE BangPatterns #-}
 {-# LANGUAGE ScopedTypeVariables #-}
 
@@ -19,30 +20,31 @@ foreign import prim "MemoStore" memoStore :: Lookup flat -> flat -> Int
 
 -- | Means @f@, but evaluates the whole key first and the whole result, and seldom calls @f@ twice with one key.
 -- Each evaluation of @memo f@ makes one table, which goes when that function does.
-memo :: (Key k, Key v) => (k -> v) -> k -> v
+memo :: forall k v. (Key k, Key v) => (k -> v) -> k -> v
 {-# INLINE memo #-}
-memo f = let !table = newTable f in \key -> recall table f key
+memo f = let !table = newTable @k @v f in \key -> recall table f key
 
 -- | Means @fix f@, with one table for the calls from outside and those that @f@ makes.
-memoFix :: (Key k, Key v) => ((k -> v) -> k -> v) -> k -> v
+memoFix :: forall k v. (Key k, Key v) => ((k -> v) -> k -> v) -> k -> v
 {-# INLINE memoFix #-}
-memoFix f = let !table = newTable f in let self key = recall table (f self) key in self
+memoFix f = let !table = newTable @k @v f in let self key = recall table step key; step = f self in self
 
-newTable :: a -> Bytes
+-- | It mentions both instances, so that no pass can share the table of a polymorphic function between its types.
+newTable :: forall k v a. (Key k, Key v) => a -> Bytes
 {-# NOINLINE newTable #-}
-newTable f = memoOpen f
+newTable f = memoOpen (f, flat @k, flat @v)
 
 recall :: forall k v. (Key k, Key v) => Bytes -> (k -> v) -> k -> v
 {-# INLINE recall #-}
 recall table f key = case form key of
-  OneWord -> let !word = toWord key in valueOf (memoFind table word) (\() -> f $! fromWord word)
-  _ -> let !bytes = flat key in valueOf (memoFind table bytes) (\() -> f $! getWhole bytes 1)
+  OneWord -> let !word = toWord key in valueOf table word (\() -> f $! fromWord word)
+  _ -> let !bytes = flat key in valueOf table bytes (\() -> f $! getWhole bytes 1)
 
-valueOf :: forall v. Key v => Lookup () -> (() -> v) -> v
+valueOf :: forall key v. Key v => Bytes -> key -> (() -> v) -> v
 {-# INLINE valueOf #-}
-valueOf !found make = case form (undefined :: v) of
-  OneWord -> fromWord $! raiseSign (entry (coerce found) (\() -> lowerSign (toWord (make ()))))
-  _ -> let !bytes = entry (coerce found) (\() -> flat (make ())) in getWhole bytes 1
+valueOf table key make = case form (undefined :: v) of
+  OneWord -> fromWord $! raiseSign (entry (memoFind table key) (\() -> lowerSign (toWord (make ()))))
+  _ -> let !bytes = entry (memoFind table key) (\() -> flat (make ())) in getWhole bytes 1
 
 entry :: Lookup flat -> (() -> flat) -> flat
 {-# INLINE entry #-}

@@ -1,4 +1,4 @@
--- | Lazy lists of strict strings. A file is read only as far as it is demanded.
+-- | Lazy lists of strict strings. Input is read only as far as it is demanded.
 module Data.ByteString.Lazy
   ( ByteString
     -- * Building
@@ -18,7 +18,7 @@ import Data.Int (Int64)
 import qualified Data.List as List
 import Data.Word (Word8)
 import Lazuli.Base (IsString (..), Located)
-import Lazuli.ByteString (rawPieces)
+import Lazuli.ByteString (inputPieces, rawPieces)
 import Lazuli.Chunks (ByteString (..))
 import Lazuli.Handle (Handle)
 import Prelude hiding
@@ -149,7 +149,7 @@ recut text
   | otherwise = case splitAt (fromIntegral chunkBytes) text of (now, later) -> toStrict now : recut later
 
 getContents :: IO ByteString
-getContents = Chunks . recut . fromStrict <$> Strict.getContents
+getContents = Chunks . recut . fromChunks <$> inputPieces
 
 readFile :: FilePath -> IO ByteString
 readFile path = Chunks . recut . Chunks <$> rawPieces path

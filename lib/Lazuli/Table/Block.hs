@@ -255,10 +255,15 @@ single k =
       !full = endValue keyed
    in sortDraft Keep sized full
 
+-- | Each element is to be written.
+blankItems :: Int -> Items a
+{-# INLINE blankItems #-}
+blankItems count = coerce (newItems count ())
+
 -- | Does not evaluate the elements.
 itemsOf :: [a] -> Items a
 {-# NOINLINE itemsOf #-}
-itemsOf xs = let !empty = newItems (length xs) (coerce ()) in go 0 xs empty
+itemsOf xs = let !empty = blankItems (length xs) in go 0 xs empty
   where
     go !_ [] !items = items
     go i (x : rest) items = let !more = writeItem items i x in go (i + 1) rest more
@@ -279,7 +284,7 @@ held :: Int -> [Block] -> Items Block
 held tries blocks = go (min 0 tries) blocks
   where
     go !at (!block : rest) = block `pseq` let !items = go (at + 1) rest in writeItem items at block
-    go at [] = newItems at (coerce ())
+    go at [] = blankItems at
 
 -- | The first may have left again by the end.
 entered :: [Block] -> Items Block
@@ -328,7 +333,7 @@ subtractBlocks !block others
     -- It does not enter the others, which would bring them back from the disk.
     !result = blockSubtract $! itemsOf (block : foldr add [] others)
     add (other, Just sieve) rest = other : sieve : rest
-    add (other, Nothing) rest = other : coerce () : rest
+    add (other, Nothing) rest = let !none = newBytes 0 in other : none : rest
 
 -- | Combines what lies from one index up to another, which is greater, as a balanced tree.
 halve :: (a -> a -> a) -> (Int -> a) -> Int -> Int -> a

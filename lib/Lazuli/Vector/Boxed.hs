@@ -6,8 +6,9 @@ import Control.DeepSeq (NFData (..))
 import Control.Monad (MonadPlus, ap)
 import Data.Foldable (Foldable (..))
 import qualified Data.Vector.Generic as G
+import Lazuli.Read (Read (..), readListPrecDefault)
 import Lazuli.Storage (Array, Storage)
-import Lazuli.Vector.Slice (Mutable)
+import Lazuli.Vector.Slice (Mutable (..))
 import qualified Lazuli.Vector.Slice as Any
 
 newtype Vector a = Vector (Pointers a)
@@ -19,9 +20,17 @@ type MVector = Mutable Vector
 
 deriving via Array instance Storage a (Mutable Vector)
 
-instance Any.MVector (Mutable Vector) a
+instance Any.MVector (Mutable Vector) a where
+  {-# INLINE windowOf #-}
+  {-# INLINE fromWindow #-}
+  windowOf (Mutable window) = window
+  fromWindow window = Mutable window
 
-instance Any.Vector Vector a
+instance Any.Vector Vector a where
+  {-# INLINE sliceOf #-}
+  {-# INLINE fromSlice #-}
+  sliceOf (Vector (Pointers slice)) = slice
+  fromSlice slice = Vector (Pointers slice)
 
 instance Eq a => Eq (Vector a) where
   a == b = G.eqBy (==) a b
@@ -33,7 +42,8 @@ instance Show a => Show (Vector a) where
   showsPrec _ v = shows (G.toList v)
 
 instance Read a => Read (Vector a) where
-  readsPrec precedence text = [(G.fromList xs, rest) | (xs, rest) <- readsPrec precedence text]
+  readPrec = G.fromList <$> readPrec
+  readListPrec = readListPrecDefault
 
 instance Semigroup (Vector a) where
   (<>) = (G.++)

@@ -229,7 +229,11 @@ takeWhile, dropWhile :: Vector v a => (a -> Bool) -> v a -> v a
 {-# INLINE takeWhile #-}
 {-# INLINE dropWhile #-}
 takeWhile keep v = fromList (List.takeWhile keep (toList v))
-dropWhile skip v = snd (span skip v)
+dropWhile skip v = readingUnmade (\stored -> snd (span skip stored)) v $ \shape xs ->
+  making (About (upTo (guess shape))) (build (\more end -> List.foldr (step more) (\_ -> end) xs True))
+  where
+    {-# INLINE step #-}
+    step more x next = oneShot (\isAtStart -> if isAtStart && skip x then next True else more x (next False))
 
 span, break :: Vector v a => (a -> Bool) -> v a -> (v a, v a)
 {-# INLINE span #-}

@@ -8,8 +8,8 @@ module Lazuli.Vector.Make where
 import qualified Control.Monad as Monad
 import qualified Data.List as List
 import qualified Data.Vector.Generic.Mutable as Mutable
-import Lazuli.Base (Located (..), build)
-import Lazuli.Monad (isST)
+import Lazuli.Base (Located (..), build, oneShot)
+import Lazuli.Monad (isSequential)
 import Lazuli.Prim
 import Lazuli.Primitive
 import Lazuli.ST
@@ -41,12 +41,24 @@ toList v = build (\more end -> reading v (\_ xs -> foldr more end xs))
 (!), unsafeIndex :: (Located, Vector v a) => v a -> Int -> a
 {-# INLINE (!) #-}
 {-# INLINE unsafeIndex #-}
-v ! at = case itemAt v (checkIndex (sizeOf v) at) of Box x -> x
+v ! at = lookUp at (\x -> x) (\size -> badIndex site at size) v
 unsafeIndex v at = v ! at
 
 (!?) :: Vector v a => v a -> Int -> Maybe a
 {-# INLINE (!?) #-}
-v !? at = if at >= 0 && at < sizeOf v then case itemAt v at of Box x -> Just x else Nothing
+v !? at = if at < 0 then Nothing else lookUp at Just (\_ -> Nothing) v
+
+-- | Gives one function the item at a position, or the other the length.
+lookUp :: Vector v a => Int -> (a -> r) -> (Int -> r) -> v a -> r
+{-# INLINE lookUp #-}
+lookUp at found missing v =
+  readingUnmade (\stored -> byIndex (sizeOf stored) (itemAt stored)) v $ \shape xs -> case shape of
+    Indexed size find -> byIndex size find
+    About size -> if at < 0 then missing size else foldr step missing xs 0
+  where
+    {-# INLINE byIndex #-}
+    byIndex size find = if ltUnsigned at size then case find at of Box x -> found x else missing size
+    step x next = oneShot (\ !passed -> if passed == at then found x else next (passed + 1))
 
 head, last, unsafeHead, unsafeLast :: (Located, Vector v a) => v a -> a
 {-# INLINE head #-}
@@ -54,7 +66,9 @@ head, last, unsafeHead, unsafeLast :: (Located, Vector v a) => v a -> a
 {-# INLINE unsafeHead #-}
 {-# INLINE unsafeLast #-}
 head v = v ! 0
-last v = v ! (sizeOf v - 1)
+last v = readingUnmade (\stored -> stored ! (sizeOf stored - 1)) v $ \shape xs -> case shape of
+  Indexed size find -> case find (checkIndex size (size - 1)) of Box x -> x
+  About _ -> foldr (\x next -> oneShot (\_ -> next x)) (\x -> x) xs (badIndex site (-1) 0)
 unsafeHead v = head v
 unsafeLast v = last v
 
@@ -91,8 +105,10 @@ take, drop, unsafeTake, unsafeDrop :: Vector v a => Int -> v a -> v a
 {-# INLINE drop #-}
 {-# INLINE unsafeTake #-}
 {-# INLINE unsafeDrop #-}
-take n v = cut 0 (clamp (sizeOf v) n) v
-drop n v = let !from = clamp (sizeOf v) n in cut from (sizeOf v - from) v
+take n v = readingUnmade (\stored -> cut 0 (clamp (sizeOf stored) n) stored) v (\shape xs -> partOf 0 (max 0 n) shape xs)
+drop n v = readingUnmade rest v (\shape xs -> partOf (max 0 n) maxBound shape xs)
+  where
+    rest stored = let !from = clamp (sizeOf stored) n in cut from (sizeOf stored - from) stored
 unsafeTake n v = take n v
 unsafeDrop n v = drop n v
 
@@ -213,9 +229,33 @@ convert v = reading v making
 
 -- Building in a monad
 
--- | From the items, last first.
-fromReversed :: Vector v a => [a] -> v a
-fromReversed xs = let !size = List.length xs; !start = blank size in vectorOf 0 size $! go (size - 1) xs start
+-- | The items so far, last first: so many loose ones, and then packed runs. Nothing is written in place, since a monad
+-- may continue more than once.
+data Gathered v a = Gathered !Int [a] [v a]
+
+nothingGathered :: Gathered v a
+nothingGathered = Gathered 0 [] []
+
+-- | Adds an item, and continues. As under GHC, IO and ST evaluate an unboxed item at once, and other monads do not.
+gather :: forall m v a r. (Monad m, Vector v a) => Gathered v a -> a -> (Gathered v a -> m r) -> m r
+{-# INLINE gather #-}
+gather before@(~(Gathered count loose runs)) x next
+  | isSequential (undefined :: m r) = next $! asItem @v x (if count < 1024 then more else afterRun before x)
+  | otherwise = next more
+  where
+    more = Gathered (count + 1) (x : loose) runs
+
+afterRun :: Vector v a => Gathered v a -> a -> Gathered v a
+{-# NOINLINE afterRun #-}
+afterRun (Gathered count loose runs) x = let !run = fromReversed count loose in Gathered 1 [x] (run : runs)
+
+gathered :: Vector v a => Gathered v a -> v a
+gathered (Gathered count loose []) = fromReversed count loose
+gathered (Gathered count loose runs) = concat (List.reverse (fromReversed count loose : runs))
+
+-- | From so many items, last first.
+fromReversed :: Vector v a => Int -> [a] -> v a
+fromReversed !size xs = let !start = blank size in vectorOf 0 size $! go (size - 1) xs start
   where
     go !_ [] !store = store
     go at (x : rest) store = go (at - 1) rest $! put store at x
@@ -223,20 +263,17 @@ fromReversed xs = let !size = List.length xs; !start = blank size in vectorOf 0 
 -- | Runs an action for each of a list, and keeps the results that there are.
 collect :: (Monad m, Vector v b) => (a -> m (Maybe b)) -> [a] -> m (v b)
 {-# INLINE collect #-}
-collect f xs = Monad.foldM step [] xs >>= \kept -> return (fromReversed kept)
+collect f xs = Monad.foldM step nothingGathered xs >>= \kept -> return (gathered kept)
   where
-    step kept x = f x >>= maybe (return kept) (\y -> return (y : kept))
+    step kept x = f x >>= maybe (return kept) (\y -> gather kept y return)
 
 replicateM :: (Monad m, Vector v a) => Int -> m a -> m (v a)
 {-# INLINE replicateM #-}
 replicateM n m = generateM n (\_ -> m)
 
--- | Another monad may continue more than once, and so cannot write as it goes.
-generateM :: forall m v a. (Monad m, Vector v a) => Int -> (Int -> m a) -> m (v a)
+generateM :: (Monad m, Vector v a) => Int -> (Int -> m a) -> m (v a)
 {-# INLINE generateM #-}
-generateM n f
-  | isST (undefined :: m a) = coerce (Mutable.generateM n (coerce f) >>= frozenBy vectorOf :: ST () (v a))
-  | otherwise = collect (\at -> f at >>= \x -> return (Just x)) [0 .. max 0 n - 1]
+generateM n f = collect (\at -> f at >>= \x -> return (Just x)) [0 .. max 0 n - 1]
 
 iterateNM :: (Monad m, Vector v a) => Int -> (a -> m a) -> a -> m (v a)
 iterateNM n f start = unfoldrExactNM n (\m -> m >>= \x -> return (x, f x)) (return start)
@@ -247,11 +284,12 @@ unfoldrM f seed = unfoldrNM maxBound f seed
 
 unfoldrNM :: (Monad m, Vector v a) => Int -> (b -> m (Maybe (a, b))) -> b -> m (v a)
 {-# INLINE unfoldrNM #-}
-unfoldrNM n f start = go n [] start
+unfoldrNM n f start = go n nothingGathered start
   where
     go !left kept seed
-      | left <= 0 = return (fromReversed kept)
-      | otherwise = f seed >>= maybe (return (fromReversed kept)) (\(x, next) -> go (left - 1) (x : kept) next)
+      | left <= 0 = return (gathered kept)
+      | otherwise =
+          f seed >>= maybe (return (gathered kept)) (\(x, next) -> gather kept x (\more -> go (left - 1) more next))
 
 unfoldrExactNM :: (Monad m, Vector v a) => Int -> (b -> m (a, b)) -> b -> m (v a)
 {-# INLINE unfoldrExactNM #-}

@@ -36,9 +36,14 @@ indexed v = imap (,) v
 
 concatMap :: (Vector v a, Vector v b) => (a -> v b) -> v a -> v b
 {-# INLINE concatMap #-}
-concatMap f v = through 0 (List.concatMap (\x -> toList (f x))) v
+concatMap f v = selecting (List.concatMap (\x -> toList (f x))) v
 
--- | By a function on lists, which is likely to give at most so many more items than it takes.
+-- | By a function on lists, which may give far fewer items than it takes.
+selecting :: (Vector v a, Vector v b) => ([a] -> [b]) -> v a -> v b
+{-# INLINE selecting #-}
+selecting f v = reading v (\shape xs -> making (About (upTo (guess shape))) (f xs))
+
+-- | By one that gives so many more.
 through :: (Vector v a, Vector v b) => Int -> ([a] -> [b]) -> v a -> v b
 {-# INLINE through #-}
 through more f v = reading v (\shape xs -> making (About (guess shape + more)) (f xs))
@@ -90,7 +95,7 @@ zipWithM f as bs = izipWithM (\_ -> f) as bs
 
 izipWithM :: (Monad m, Vector v a, Vector v b, Vector v c) => (Int -> a -> b -> m c) -> v a -> v b -> m (v c)
 {-# INLINE izipWithM #-}
-izipWithM f as bs = zipping f as bs (\size item -> generateM size (\at -> case item at of Box m -> m))
+izipWithM f as bs = zipping f as bs (\_ actions -> collect (\m -> m >>= \x -> return (Just x)) actions)
 
 zipWithM_ :: (Monad m, Vector v a, Vector v b) => (a -> b -> m c) -> v a -> v b -> m ()
 {-# INLINE zipWithM_ #-}
@@ -98,20 +103,33 @@ zipWithM_ f as bs = izipWithM_ (\_ -> f) as bs
 
 izipWithM_ :: (Monad m, Vector v a, Vector v b) => (Int -> a -> b -> m c) -> v a -> v b -> m ()
 {-# INLINE izipWithM_ #-}
-izipWithM_ f as bs = zipping f as bs (\size item -> Monad.sequence_ (itemsBetween 0 size item))
+izipWithM_ f as bs = zipping f as bs (\_ actions -> Monad.sequence_ actions)
 
 -- Zipping
 
--- | As 'indexing', for two vectors side by side.
-zipping :: (Vector v a, Vector v b) => (Int -> a -> b -> c) -> v a -> v b -> (Int -> (Int -> Box c) -> r) -> r
+-- | As 'reading', for two vectors side by side.
+zipping :: (Vector v a, Vector v b) => (Int -> a -> b -> c) -> v a -> v b -> (Shape c -> [c] -> r) -> r
 {-# INLINE zipping #-}
-zipping f as bs use = indexing as (\size item -> alongside f bs use size item)
+zipping f as bs use = reading as (\shape xs -> alongside f bs use shape xs)
 
 -- | Adds a vector to those that are being zipped.
-alongside :: Vector v b => (Int -> a -> b -> c) -> v b -> (Int -> (Int -> Box c) -> r) -> Int -> (Int -> Box a) -> r
+alongside :: Vector v b => (Int -> a -> b -> c) -> v b -> (Shape c -> [c] -> r) -> Shape a -> [a] -> r
 {-# INLINE alongside #-}
-alongside f bs use size first = indexing bs $ \other second ->
-  use (min size other) (\at -> case first at of Box a -> case second at of Box b -> Box (f at a b))
+alongside f bs use left xs = reading bs $ \right ys ->
+  let shape = case (left, right) of
+        (Indexed size first, Indexed other second) ->
+          Indexed (min size other) (\at -> case first at of Box a -> case second at of Box b -> Box (f at a b))
+        _ -> About (min (guess left) (guess right))
+   in use shape $ case (shape, left, right) of
+        (Indexed size item, _, _) -> itemsBetween 0 size item
+        (_, Indexed size first, _) -> beside (\at b -> case first at of Box a -> Box (f at a b)) size ys
+        (_, _, Indexed size second) -> beside (\at a -> case second at of Box b -> Box (f at a b)) size xs
+        _ -> numbered (\at (a, b) -> f at a b) (List.zip xs ys)
+
+-- | For at most so many items of a list.
+beside :: (Int -> a -> Box b) -> Int -> [a] -> [b]
+{-# INLINE beside #-}
+beside f size xs = [y | Box y <- numbered f (List.take size xs)]
 
 zipWith :: (Vector v a, Vector v b, Vector v c) => (a -> b -> c) -> v a -> v b -> v c
 {-# INLINE zipWith #-}
@@ -124,15 +142,15 @@ zipWith3 f as bs cs = izipWith3 (\_ -> f) as bs cs
 zipWith4 :: (Vector v a, Vector v b, Vector v c, Vector v d, Vector v e)
   => (a -> b -> c -> d -> e) -> v a -> v b -> v c -> v d -> v e
 {-# INLINE zipWith4 #-}
-zipWith4 f as bs cs ds = zipping (\_ -> f) as bs (alongside (\_ -> id) cs (alongside (\_ -> id) ds tabulate))
+zipWith4 f as bs cs ds = zipping (\_ -> f) as bs (alongside (\_ -> id) cs (alongside (\_ -> id) ds making))
 
 izipWith :: (Vector v a, Vector v b, Vector v c) => (Int -> a -> b -> c) -> v a -> v b -> v c
 {-# INLINE izipWith #-}
-izipWith f as bs = zipping f as bs tabulate
+izipWith f as bs = zipping f as bs making
 
 izipWith3 :: (Vector v a, Vector v b, Vector v c, Vector v d) => (Int -> a -> b -> c -> d) -> v a -> v b -> v c -> v d
 {-# INLINE izipWith3 #-}
-izipWith3 f as bs cs = zipping f as bs (alongside (\_ -> id) cs tabulate)
+izipWith3 f as bs cs = zipping f as bs (alongside (\_ -> id) cs making)
 
 zip :: (Vector v a, Vector v b, Vector v (a, b)) => v a -> v b -> v (a, b)
 {-# INLINE zip #-}
@@ -159,7 +177,7 @@ unzip3 v = (map (\(a, _, _) -> a) v, map (\(_, b, _) -> b) v, map (\(_, _, c) ->
 
 filter :: Vector v a => (a -> Bool) -> v a -> v a
 {-# INLINE filter #-}
-filter keep v = through 0 (List.filter keep) v
+filter keep v = selecting (List.filter keep) v
 
 ifilter :: Vector v a => (Int -> a -> Bool) -> v a -> v a
 {-# INLINE ifilter #-}
@@ -167,14 +185,15 @@ ifilter keep v = imapMaybe (\at x -> if keep at x then Just x else Nothing) v
 
 mapMaybe :: (Vector v a, Vector v b) => (a -> Maybe b) -> v a -> v b
 {-# INLINE mapMaybe #-}
-mapMaybe f v = through 0 (Maybe.mapMaybe f) v
+mapMaybe f v = selecting (Maybe.mapMaybe f) v
 
 imapMaybe :: (Vector v a, Vector v b) => (Int -> a -> Maybe b) -> v a -> v b
 {-# INLINE imapMaybe #-}
-imapMaybe f v = through 0 (\xs -> Maybe.catMaybes (numbered f xs)) v
+imapMaybe f v = selecting (\xs -> Maybe.catMaybes (numbered f xs)) v
 
 uniq :: (Vector v a, Eq a) => v a -> v a
-uniq v = through 0 (\xs -> build (\more end -> List.foldr (step more) (\_ -> end) xs Nothing)) v
+{-# INLINE uniq #-}
+uniq v = selecting (\xs -> build (\more end -> List.foldr (step more) (\_ -> end) xs Nothing)) v
   where
     step more x next = oneShot (\previous -> if previous == Just x then next previous else more x (next (Just x)))
 

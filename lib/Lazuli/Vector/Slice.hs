@@ -20,23 +20,19 @@ data Window v a = Window !Int !Int !Int (Cell (Store v a))
 -- | In GHC this is a type family.
 newtype Mutable (v :: * -> *) s a = Mutable (Window (Mutable v) a)
 
--- A program can have no instances of these two. So each type of the first is a 'Window', and of the second a 'Slice'.
+-- A program can have no instances of these two, and cannot name their methods.
 
-class Storage a v => MVector v a
+class Storage a v => MVector v a where
+  windowOf :: v s a -> Window v a
+  fromWindow :: Window v a -> v s a
 
-class MVector (Mutable v) a => Vector v a
-
-sliceOf :: Vector v a => v a -> Slice v a
-{-# INLINE sliceOf #-}
-sliceOf v = coerce v
+class MVector (Mutable v) a => Vector v a where
+  sliceOf :: v a -> Slice v a
+  fromSlice :: Slice v a -> v a
 
 vectorOf :: Vector v a => Int -> Int -> Store (Mutable v) a -> v a
 {-# INLINE vectorOf #-}
-vectorOf offset size store = coerce (Slice offset size store)
-
-windowOf :: MVector v a => v s a -> Window v a
-{-# INLINE windowOf #-}
-windowOf v = coerce v
+vectorOf offset size store = fromSlice (Slice offset size store)
 
 sizeOf :: Vector v a => v a -> Int
 {-# INLINE sizeOf #-}
@@ -93,6 +89,15 @@ consume :: (v -> k -> r) -> v -> k -> r
 {-# NOINLINE consume #-}
 consume how v use = how v use
 
+tryConsume :: (v -> r) -> v -> (Shape a -> [a] -> r) -> r
+{-# NOINLINE tryConsume #-}
+tryConsume stored v _ = stored v
+
+-- | As 'reading' for a vector that need not be made. The first function does the same for one that is stored.
+readingUnmade :: (v a -> r) -> v a -> (Shape a -> [a] -> r) -> r
+{-# INLINE readingUnmade #-}
+readingUnmade stored v use = tryConsume (oneShot (\w -> stored w)) v (oneShot (\shape -> oneShot (\xs -> use shape xs)))
+
 produce :: (s -> l -> v) -> s -> l -> v
 {-# NOINLINE produce #-}
 produce how shape xs = how shape xs
@@ -117,6 +122,23 @@ guess :: Shape a -> Int
 {-# INLINE guess #-}
 guess (Indexed size _) = size
 guess (About size) = size
+
+-- | A guess for a vector that has at most so many items, and may have far fewer. Doubling leads from it to about that many.
+upTo :: Int -> Int
+upTo most = if most <= 1048576 then most else upTo (most - quot most 2)
+
+-- | Leaves out so many items, and keeps at most so many of the rest. Neither number is negative.
+partOf :: Vector v a => Int -> Int -> Shape a -> [a] -> v a
+{-# INLINE partOf #-}
+partOf from most shape xs = making part $ case part of
+  Indexed size find -> itemsBetween 0 size find
+  About _ -> take most (build (\more end -> foldr (skipping more) (\ !_ -> end) xs from))
+  where
+    part = case shape of
+      Indexed size find -> Indexed (clamp most (size - from)) (\at -> find (from + at))
+      About size -> About (clamp most (size - from))
+    {-# INLINE skipping #-}
+    skipping more x next = oneShot (\ !left -> if left > 0 then next (left - 1) else more x (next left))
 
 -- | For a function that looks up each item at most once.
 indexing :: forall v a r. Vector v a => v a -> (Int -> (Int -> Box a) -> r) -> r
@@ -167,4 +189,4 @@ copied !from !count !store = if holdsJust count store then copyStore store else 
 allocate :: MVector v a => Int -> (Int -> Store v a) -> ST s (v s a)
 {-# INLINE allocate #-}
 allocate size new = action $ \token -> case touch token of
-  Box next -> let !store = new size in withNewCell store next (\number cell -> coerce (Window 0 size number cell))
+  Box next -> let !store = new size in withNewCell store next (\number cell -> fromWindow (Window 0 size number cell))

@@ -1,16 +1,27 @@
--- | Input and output of lazy `Text`. Input is read whole.
+-- | Input and output of lazy `Text`. Input is read only as far as it is demanded.
 module Data.Text.Lazy.IO (getContents, getLine, readFile, interact, putStr, putStrLn) where
 
+import qualified Data.ByteString as Bytes
+import qualified Data.ByteString.Lazy as Lazy
 import qualified Data.Text.IO as Strict
-import Data.Text.Lazy (Text, fromStrict, toChunks)
+import Data.Text.Lazy (Text, fromChunks, fromStrict, toChunks)
+import Lazuli.Utf8 (decodedPrefix)
 import Prelude hiding (getContents, getLine, interact, putStr, putStrLn, readFile)
 
+-- | A chunk may end within a character, which takes at most four bytes.
+decode :: Lazy.ByteString -> Text
+decode = fromChunks . go Bytes.empty . Lazy.toChunks
+  where
+    go left [] | Bytes.null left = []
+    go left (chunk : later) | Bytes.length left < 4, (text, rest) <- decodedPrefix (left <> chunk) = text : go rest later
+    go _ _ = error "the input is not valid UTF-8"
+
 getContents, getLine :: IO Text
-getContents = fromStrict <$> Strict.getContents
+getContents = decode <$> Lazy.getContents
 getLine = fromStrict <$> Strict.getLine
 
 readFile :: FilePath -> IO Text
-readFile path = fromStrict <$> Strict.readFile path
+readFile path = decode <$> Lazy.readFile path
 
 interact :: (Text -> Text) -> IO ()
 interact respond = getContents >>= putStr . respond

@@ -41,7 +41,7 @@ null v = length v == 0
 
 part :: MVector v a => Int -> Int -> v s a -> v s a
 {-# INLINE part #-}
-part from count v = case windowOf v of Window offset _ number cell -> coerce (Window (offset + from) count number cell)
+part from count v = case windowOf v of Window offset _ number cell -> fromWindow (Window (offset + from) count number cell)
 
 slice, unsafeSlice :: (Located, MVector v a) => Int -> Int -> v s a -> v s a
 {-# INLINE slice #-}
