@@ -11,9 +11,15 @@
 #SBATCH --signal=TERM@30
 
 data=${TMPDIR:-/tmp}/lazuli-$SLURM_JOB_ID
+shared=$LAZULI_CLUSTER
+before=
+for word; do
+  [[ $before == --cluster ]] && shared=$word
+  [[ $word == --cluster=* ]] && shared=${word#*=}
+  before=$word
+done
 # Every machine reads the connection file, so its folder is shared, and outlasts the allocation.
-if [[ -n $LAZULI_CLUSTER && " $*" != *" --snapshots"* ]]; then
-  shared=$LAZULI_CLUSTER
+if [[ -n $shared && " $*" != *" --snapshots"* ]]; then
   [[ -d $shared ]] || shared=$(dirname "$shared")
   set -- --snapshots "$shared/snapshots" "$@"
 fi

@@ -38,6 +38,25 @@ def test_a_unit_never_gives_up(role):
     assert unit(role)["Unit"]["StartLimitIntervalSec"] == "0" and unit(role)["Service"]["Restart"] == "always"
 
 
+def test_the_nodes_unit_leaves_any_shared_folder_writable():
+    node = unit("node")
+    assert node["Service"]["ProtectSystem"] == "full" and "ProtectHome" not in node["Service"]
+    assert "remote-fs.target" in node["Unit"]["After"].split()
+
+
+@pytest.mark.parametrize("words, variable, folder", [
+    ([], "/a/cluster.toml", "/a/snapshots"),
+    (["--cluster", "/b c/cluster.toml"], "", "/b c/snapshots"),
+    (["--cluster=/b/cluster.toml"], "/a/cluster.toml", "/b/snapshots"),
+    (["--cluster=/b/cluster.toml", "--snapshots", "/c"], "", "/c")])
+def test_the_slurm_script_shares_a_folder_however_the_cluster_is_named(tmp_path, words, variable, folder):
+    (srun := tmp_path / "srun").write_text('#!/bin/bash\nprintf "%s\\n" "$@"\n')
+    srun.chmod(0o755)
+    environment = {"PATH": f"{tmp_path}:{os.environ['PATH']}", "LAZULI_CLUSTER": variable}
+    lines = subprocess.check_output(["bash", PACKAGING / "nodes.sbatch", *words], env=environment, text=True).split("\n")
+    assert [value for option, value in zip(lines, lines[1:]) if option == "--snapshots"] == [folder]
+
+
 def test_the_units_commands_rejoin_a_cluster(make_cluster, tmp_path):
     cluster = make_cluster(1)
     members = cluster.members()
