@@ -13,7 +13,7 @@
 #include "node/core_shares.h"
 #include "node/data_cache.h"
 #include "node/free_memory.h"
-#include "node/snapshots/partners.h"
+#include "node/snapshots/keeper.h"
 #include "node/worker_link.h"
 #include "sched/clock.h"
 #include "sched/members/members.h"
@@ -24,6 +24,7 @@ namespace lazuli::node {
 
 struct SnapshotSettings {
   Vault::Options vault;
+  Vault::Options spare_vault;  // The machine's own, if that one is shared.
   // These two are unset except in tests.
   std::optional<Duration> interval;
   std::optional<size_t> small_part_bytes;
@@ -58,8 +59,9 @@ struct Context {
   const sched::Members& members;
   BlockExchange& blocks;
   DataCache& data;
-  Vault& vault;
+  const Vault& vault;
   Partners& partners;
+  Keeper& keeper;
   sched::Clock& clock;
   CoreShares& cores;
   Workshop& workshop;

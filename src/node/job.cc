@@ -105,7 +105,7 @@ void Job::on_control(const net::Peer& from, wire::Control control, Time now) {
 }
 
 void Job::on_message(net::Message message, Time now) {
-  if (is_running() && gathering_.has_begun()) {
+  if (is_running() && gathering_.loading().has_begun()) {
     relay_.on_delivered(message);
     return worker_->deliver(std::move(message), now);
   }
@@ -156,7 +156,7 @@ Time Job::serve_worker(Time& now) {
     next = worker_->serve(now);
     hear_worker(now);
     if (tree_.state() == JobTree::State::kRunning) gathering_.step(now);
-    if (!is_running() || !gathering_.has_begun()) continue;
+    if (!is_running() || !gathering_.loading().has_begun()) continue;
     for (net::Message& message : early_.take()) {
       on_message(std::move(message), now);
       has_new_orders_ = true;
@@ -237,7 +237,7 @@ void Job::on_notice(wire::Notice& notice, Time now) {
     case wire::Notice::kEnding: {
       const wire::Notice::Ending& ending = notice.ending();
       if (ending.kind() > static_cast<uint32_t>(Ending::Kind::kOutOfMemory)) break;
-      if (is_running() && !gathering_.has_failed_to_load())
+      if (is_running() && !gathering_.loading().has_failed())
         on_ending({static_cast<Ending::Kind>(ending.kind()), ending.message(), ending.was_crawling()}, now);
       return;
     }
@@ -295,7 +295,7 @@ void Job::load(Time now) {
                              most_resident_bytes(context_.settings), disk_bytes(context_.settings, spec_));
   context_.cores.set_worker(run_, worker_.get());
   order(start_order(), now);
-  gathering_.begin(now);
+  gathering_.loading().begin(now);
   if (is_draining_) drain(now);
   on_loaded(now);
 }
@@ -440,7 +440,7 @@ void Job::take_count(wire::Notice::Counted& counted, Time now) {
   tally_.mutable_progress()->set_waits_for_store(context_.store.is_awaited(Hash::from_bytes(spec_.job())));
   machine_use_.count(context_.settings.machine_id, tally_);
   note_turns(lately);
-  if (counted.is_last() && is_running() && !gathering_.has_failed_to_load())
+  if (counted.is_last() && is_running() && !gathering_.loading().has_failed())
     throw Error("it stopped without a reason");
   if (counted.is_last()) dismiss_worker();
   if (std::exchange(is_counting_, false)) on_counted(now);

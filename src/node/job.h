@@ -84,7 +84,7 @@ class Job {
 
  protected:
   // Whether the worker may start, once it has its blocks.
-  virtual bool is_prepared() { return gathering_.prepare(); }
+  virtual bool is_prepared() { return gathering_.loading().prepare(); }
   virtual void on_loaded(Time now);
   virtual void on_cannot_load(const std::string& /*reason*/, Time now) { leave(now); }
   // Throws Error if no honest worker would say it.

@@ -38,6 +38,7 @@ Node::Node(net::Transport& transport, Settings settings, sched::Clock& clock, Wo
                data_,
                vault_,
                partners_,
+               keeper_,
                clock,
                cores_,
                workshop,
@@ -118,6 +119,7 @@ Job& Node::add(RunId run, std::unique_ptr<Job> job) { return *(jobs_[run] = std:
 void Node::on_peer_lost(const net::Peer& peer, Time now) {
   store_.on_peer_lost(peer, now);
   blocks_.on_peer_lost(peer);
+  keeper_.on_peer_lost(peer);
   partners_.on_peer_lost(peer);
   for (const auto& [run, job] : jobs_) {
     if (!job->is_over()) job->on_peer_lost(peer, now);
@@ -192,14 +194,16 @@ void Node::on_result_room(const Hash& job, Time now) {
 
 Time Node::step(Time now) {
   now = context_.clock.read(now);
-  vault_.poll();
+  vault_.poll(now);
+  spare_vault_.poll(now);
   store_.step(now);
   context_.workshop.poll();
   Time next = kNever;
   for (const auto& [run, job] : jobs_) next = std::min(next, job->serve(now));
-  next = std::min({next, cores_.step(now), sweeper_.step(now)});
+  next = std::min({next, cores_.step(now), sweeper_.step(now), spare_sweeper_.step(now)});
   next = std::min(next, store_.step(now));
   remove_finished_jobs();
+  next = std::min({next, vault_.next_poll(now), spare_vault_.next_poll(now)});
   const bool is_any_due =
       std::ranges::any_of(jobs_, [](const auto& entry) { return entry.second->is_due(); });
   return is_any_due ? now : std::max(next, now);

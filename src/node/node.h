@@ -40,6 +40,8 @@ class Node : public net::Process, private store::NodeLink::Listener {
   [[nodiscard]] bool has_joined() const { return has_joined_; }
   [[nodiscard]] bool is_saving() const { return store_.saving(); }
   [[nodiscard]] const std::map<RunId, std::unique_ptr<Job>>& jobs() const { return jobs_; }
+  // For tests.
+  Vault& vault() { return vault_; }
 
  private:
   void on_members(std::span<const net::Peer> joined, std::span<const net::Peer> left, Time now) override;
@@ -70,8 +72,11 @@ class Node : public net::Process, private store::NodeLink::Listener {
   BlockExchange blocks_;
   DataCache data_;
   Vault vault_{settings_.snapshots.vault, [this] { transport_.wake(); }};
-  Partners partners_{transport_, store_, vault_};
+  Vault spare_vault_{settings_.snapshots.spare_vault, [this] { transport_.wake(); }};
+  Partners partners_{transport_, store_, std::bind_front(&Keeper::serve, &keeper_)};
+  Keeper keeper_{transport_, partners_, {&vault_, &spare_vault_}};
   Sweeper sweeper_{vault_, store_, transport_.self().incarnation};
+  Sweeper spare_sweeper_{spare_vault_, store_, transport_.self().incarnation};
   CoreShares cores_;
   Context context_;
   std::map<RunId, std::unique_ptr<Job>> jobs_;

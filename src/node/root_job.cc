@@ -133,7 +133,7 @@ Time RootJob::direct_snapshots(Time now) {
     tree().spread(now);
   } else if (director_.has_chosen()) {
     pulse(now);
-    if (is_running()) return now;
+    if (is_running() && !director_.is_restoring()) return now;
   }
   // Or else its death would count it among the starts from `main`.
   const wire::Tally tally = total(now);
@@ -273,10 +273,9 @@ void RootJob::on_tree_ended(Time now) {
       code::name_places(ending_->message, executable_).substr(0, kMostCauseBytes));
   store::NodeLink& store = context().store;
   if (wait_for_room(tally)) return;
-  if (director_.has_failed() || is_troubled(stats)) {
+  if (is_troubled(stats)) {
     const uint32_t troubles = ending_->message == machine::kLoopMessage ? policy::kTroublesOfLoop : 1;
-    if (!is_hindered)
-      tally.mutable_progress()->set_troubles(director_.has_failed() ? policy::kTroublesOfDamage : troubles);
+    if (!is_hindered) tally.mutable_progress()->set_troubles(troubles);
     store.report(job_, stats, tally.progress());
     return store.abandon(job_);
   }
@@ -376,6 +375,8 @@ bool RootJob::has_lacked_nodes(const store::Stats& stats) const {
 
 void RootJob::explain_losses(store::Stats& stats) const {
   std::string& log = *stats.mutable_log();
+  if (director_.has_lost_key())
+    log.insert(0, "lazuli: a snapshot was passed over, because the cluster's key has been replaced\n");
   if (!restart_cause_.empty())
     log.insert(
         0, fmt::format("lazuli: the job has {}, because {}\n",

@@ -72,12 +72,18 @@ bool is_on_a_disk(const std::filesystem::path& folder) {
 
 SnapshotSettings snapshot_settings(const NodeOptions& options) {
   const net::Key& key = options.config.credential.key;
-  SnapshotSettings settings{
-      {options.snapshots_dir, Hash::of("snapshots " + std::string(key.begin(), key.end()))}};
-  if (options.snapshots_dir.empty() && options.disk_bytes != 0 && is_on_a_disk(options.machine_dir)) {
-    settings.vault.folder = options.machine_dir / "snapshots";
-    settings.vault.is_shared = false;
-  }
+  Vault::Options shared{.key = Hash::of("snapshots " + std::string(key.begin(), key.end())),
+                        .cluster = options.config.id.value_or(Hash{})};
+  Vault::Options own = shared;
+  shared.folder = shared.former_folder = options.snapshots_dir;
+  own.is_shared = false;
+  own.takes_files = options.disk_bytes != 0 && is_on_a_disk(options.machine_dir);
+  own.machine = options.advertise.value_or(options.listen).ip;
+  own.folder = options.machine_dir / "snapshots";
+  if (!options.data_dir.empty()) own.former_folder = options.data_dir / "snapshots";
+  if (std::error_code ignored; !own.takes_files && !std::filesystem::exists(own.folder, ignored))
+    own.folder.clear();
+  SnapshotSettings settings = shared.folder.empty() ? SnapshotSettings{own} : SnapshotSettings{shared, own};
   if (const size_t count = bytes_from_environment("LAZULI_SNAPSHOT_MILLISECONDS"))
     settings.interval = std::chrono::milliseconds(count);
   if (const size_t bytes = bytes_from_environment("LAZULI_SMALL_PART_BYTES"))

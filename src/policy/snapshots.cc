@@ -73,7 +73,7 @@ Duration price_of_moving(uint64_t rollbacks, const SnapshotCost& last, uint64_t 
 }
 
 bool may_restore(uint32_t troubles, uint32_t troubles_of_snapshot, bool is_newest) {
-  return troubles <= troubles_of_snapshot + (is_newest ? 1 : kTroublesOfDamage);
+  return troubles <= troubles_of_snapshot + (is_newest ? 1 : 2);
 }
 
 uint64_t probation_length(uint32_t troubles) {
@@ -84,6 +84,8 @@ uint64_t probation_length(uint32_t troubles) {
 Duration patience_with_hindrances(Duration work) { return std::max<Duration>(2min, work); }
 
 Duration patience_with_keepers(Duration work) { return std::max<Duration>(3s, work / 4); }
+
+Duration patience_with_hosts(Duration work) { return patience_with_hindrances(work) + 1min; }
 
 Duration hindered_run_length(Duration so_far) { return std::clamp<Duration>(so_far / 2, 250ms, 15s); }
 

@@ -5,18 +5,19 @@
 // counts its *troubles*, which are the crashes of its roots and the runs that have failed with nothing else
 // to blame, and each snapshot has the count from when its line was last thought sound. One trouble more is
 // excused, after two only the older snapshot is, and after three the job starts from `main`. A run that
-// begins after a trouble is on probation: its snapshots inherit the old count, and leave the other snapshot
-// alone.
+// begins after a trouble is on probation: its snapshots have used up their excuse, and leave the other
+// snapshot alone. A snapshot that cannot be loaded is no trouble, and says nothing against any other.
 //
 // Note [Doubts]
 // The root's part may refer to a value that no part has, and that it has no recipe for. Mostly nothing will
 // need it, so the snapshot is committed, but as *doubtful*. The next one takes its place, so that the last
-// sound one stays.
+// sound one stays. So it is with one that is on the nodes' disks because their shared folder fails.
 //
 // Note [Hindrances]
-// Want of room, or a folder that cannot be read, says nothing against a snapshot. Such a run gives the job
-// back after a while, and counts for no trouble until the job has waited for as long as starting again would
-// take.
+// A snapshot is passed over at once only for *damage*, which is evidence that no node will ever load it. Want
+// of room, a keeper that is away, a folder that cannot be read and a host that fails say nothing against it.
+// Such a run gives the job back after a while, until the job has waited for as long as starting again would
+// take. Its *lessons* go to the next root: which snapshots to pass over, and which hosts to do without.
 #pragma once
 
 #include <cstddef>
@@ -29,10 +30,9 @@
 
 namespace lazuli::policy {
 
-// What one run that could not load its snapshot counts for.
-inline constexpr uint32_t kTroublesOfDamage = 2;
-// Likewise, one that ended in <<loop>>. That is nearly always the program's, and every snapshot leads to it.
-inline constexpr uint32_t kTroublesOfLoop = kTroublesOfDamage + 1;
+// What a run that ended in <<loop>> counts for. That is nearly always the program's, and every snapshot leads
+// to it.
+inline constexpr uint32_t kTroublesOfLoop = 3;
 
 struct SnapshotCost {
   Duration evaluators{};  // What the slowest node's evaluators lost.
@@ -63,6 +63,8 @@ uint64_t probation_length(uint32_t troubles);
 Duration patience_with_hindrances(Duration work);
 // The same, if all that kept one of its parts are away. They may well have gone for good.
 Duration patience_with_keepers(Duration work);
+// The same, if a host has failed. Others are tried even after the longest wait for something else.
+Duration patience_with_hosts(Duration work);
 // The length of a hindered run, given that of those before it.
 Duration hindered_run_length(Duration so_far);
 

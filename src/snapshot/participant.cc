@@ -46,12 +46,15 @@ bool Participant::admit(const net::Peer& from, std::string& message, Time now) {
   std::memcpy(&epoch, &stamp[kRunMark.size()], sizeof epoch);
   message.resize(message.size() - kStampBytes);
   cut(epoch, now);
+  is_joining_ = is_joining_ || is_own;
   if (is_own && joiner_) host_.pause_for(now, [&] { joiner_->on_message(from, message); });
   return !is_own;
 }
 
+// Before the joining no message can have been lost, and a peer that stays away is reported again.
 void Participant::on_peer_lost(const net::Peer& peer, Time now) {
-  if (joiner_ && !joiner_->is_done()) host_.pause_for(now, [&] { joiner_->on_peer_lost(peer); });
+  if (is_joining_ && joiner_ && !joiner_->is_done())
+    host_.pause_for(now, [&] { joiner_->on_peer_lost(peer); });
 }
 
 void Participant::on_order(const wire::Order& order, Time now) {
@@ -65,6 +68,7 @@ void Participant::on_order(const wire::Order& order, Time now) {
     case wire::Order::kBegin:
       return begin(order.begin(), now);
     case wire::Order::kJoin:
+      is_joining_ = true;
       if (joiner_) host_.pause_for(now, [&] { joiner_->join_others(); });
       if (is_crowded_) host_.pause_for(now, [&] { host_.on_all_loaded(); });
       return;
@@ -116,7 +120,8 @@ void Participant::begin(const wire::Begin& order, Time now) {
     } catch (const Error& error) {
       joiner_.reset();
       loaded.set_obstacle(error.what());
-      loaded.set_lacks_room(dynamic_cast<const heap::OutOfMemory*>(&error) != nullptr);
+      loaded.set_is_host_unfit(dynamic_cast<const heap::OutOfMemory*>(&error) != nullptr ||
+                               dynamic_cast<const Stock::DiskFailure*>(&error) != nullptr);
       host_.on_cannot_restore();
     }
   });

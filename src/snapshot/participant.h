@@ -69,6 +69,7 @@ class Participant {
   std::deque<Stock> parts_;  // To restore.
   size_t stocked_bytes_ = 0;
   std::optional<graph::CrossingsJoiner> joiner_;
+  bool is_joining_ = false;
   bool is_crowded_ = false;
 
   std::unique_ptr<Writing> writing_;

@@ -9,7 +9,8 @@ namespace lazuli::snapshot {
 
 Words Stock::Frame::use(Expander& expander) {
   std::string read(extent ? extent->bytes() : 0, 0);
-  if (extent && !extent->read(read.data())) throw Error("the node's disk has damaged a part of a snapshot");
+  if (extent && !extent->read(read.data()))
+    throw DiskFailure("the node's disk has damaged a part of a snapshot");
   const Words words = expander.words_of(extent ? read : bytes);
   if (--uses == 0) drop();
   return words;

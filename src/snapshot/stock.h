@@ -8,12 +8,19 @@
 #include <string>
 
 #include "base/disk.h"
+#include "base/error.h"
 #include "snapshot/frames.h"
 
 namespace lazuli::snapshot {
 
 class Stock {
  public:
+  // It says nothing against the snapshot.
+  class DiskFailure : public Error {
+   public:
+    using Error::Error;
+  };
+
   struct Frame {
     // Any threads may call it, `uses` times in all. Throws Error if it is damaged.
     Words use(Expander& expander);

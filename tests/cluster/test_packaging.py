@@ -52,8 +52,8 @@ def test_the_nodes_unit_leaves_any_shared_folder_writable():
 def test_the_slurm_script_shares_a_folder_however_the_cluster_is_named(tmp_path, words, variable, folder):
     (srun := tmp_path / "srun").write_text('#!/bin/bash\nprintf "%s\\n" "$@"\n')
     srun.chmod(0o755)
-    environment = {"PATH": f"{tmp_path}:{os.environ['PATH']}", "LAZULI_CLUSTER": variable}
-    lines = subprocess.check_output(["bash", PACKAGING / "nodes.sbatch", *words], env=environment, text=True).split("\n")
+    settings = {"PATH": f"{tmp_path}:{os.environ['PATH']}", "LAZULI_CLUSTER": variable}
+    lines = subprocess.check_output(["bash", PACKAGING / "nodes.sbatch", *words], env=settings, text=True).split("\n")
     assert [value for option, value in zip(lines, lines[1:]) if option == "--snapshots"] == [folder]
 
 

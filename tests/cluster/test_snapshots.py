@@ -346,7 +346,8 @@ def test_a_link_in_the_folder_does_not_lead_a_node_to_other_files(make_cluster, 
     folder.rename(tmp_path / "moved")
     folder.symlink_to(home)
     cluster.resume("node0")
-    wait_for(lambda: f"has no new snapshot: {folder}" in cluster.log("node0"), "the node to refuse the link")
+    wait_for(lambda: f"cannot use the --snapshots folder: {folder}" in cluster.log("node0"), "the link to be refused")
+    await_snapshot(cluster, job, count=cluster.status(job)["stats"]["snapshots"] + 2)
     assert os.listdir(home) == [".profile"]
 
 

@@ -38,6 +38,7 @@ void Cluster::start_node(size_t node) {
   settings.name = fmt::format("node{}", node);
   if (node < options_.evaluators.size()) settings.evaluators = options_.evaluators[node];
   if (!settings.snapshots.vault.is_shared) settings.snapshots.vault.folder /= settings.name;
+  if (options_.adjust) options_.adjust(node, settings);
   settings.replicas = store_.addresses();
   nodes_[node] = &network_.emplace<SimNode>(address(node), std::move(settings), options_.slice, seed_ + node);
 }

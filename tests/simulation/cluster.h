@@ -23,6 +23,7 @@ struct ClusterOptions {
   node::Settings settings;
   std::vector<size_t> evaluators;  // Of the first nodes, in place of that in the settings.
   std::optional<Duration> slice;   // As for SimNode.
+  std::function<void(size_t node, node::Settings&)> adjust;  // For each that starts, if it is set.
 };
 
 class Cluster {

@@ -14,6 +14,10 @@ constexpr Duration kFirstPatience = 2min;
 // Between cuts that nodes ask for as they leave.
 constexpr Duration kLeastWantedInterval = 20ms;
 constexpr int kBackOff = 4;
+// For a host whose link has broken to be heard from again.
+constexpr Duration kPatienceWithLink = 3 * JobTree::kPulseInterval;
+constexpr Duration kLongestUnexplainedWait = 10s;
+constexpr int kMostUnexplainedCuts = 2;
 
 Duration duration_of(double seconds) { return std::chrono::duration_cast<Duration>(seconds * 1s); }
 
@@ -53,8 +57,10 @@ Director::Director(const Context& context, const store::RootOrder& order, wire::
       rollbacks_(order.rollbacks()),
       is_first_run_(order.earlier_starts() == 0),
       inherits_manner_(order.resumes() && order.waits_for_nodes() == 0 && !order.is_frugal()),
+      lessons_(order.lessons()),
       odd_nodes_(order.odd_nodes().begin(), order.odd_nodes().end()),
       hindered_(duration_of(order.hindered_seconds())),
+      next_report_(tree.start() + JobTree::kPulseInterval),
       files_(spec.attempt()),
       cut_at_(tree.start()),
       rested_since_(tree.start()),
@@ -69,16 +75,23 @@ Director::Director(const Context& context, const store::RootOrder& order, wire::
 }
 
 Time Director::step(Time now, bool is_running) {
+  const Time next = advance(now, is_running);
+  if (!is_restoring()) return next;
+  if (now >= next_report_) {
+    has_news_ = true;
+    next_report_ = now + 1s;
+  }
+  return std::min(next, next_report_);
+}
+
+Time Director::advance(Time now, bool is_running) {
   if (answers_->slots) choose(*std::exchange(answers_->slots, std::nullopt));
   if (state_ == State::kPlacing) return place(now);
-
-  std::optional<wire::Gathered> answer = gathering_.take_answer();
-  if (answer && state_ == State::kLoading)
-    on_loaded(*answer, now);
-  else if (answer && state_ == State::kCutting)
-    commit(std::move(*answer), now);
+  if (state_ == State::kLoading) return load(now, is_running);
   if (state_ == State::kHindered) return endure_hindrance(now);
 
+  std::optional<wire::Gathered> answer = gathering_.take_answer();
+  if (answer && state_ == State::kCutting) commit(std::move(*answer), now);
   if (state_ == State::kCutting && now >= cut_at_ + patience_) {
     patience_ *= 2;
     end_cut("a node has taken too long to write its part", now);
@@ -86,6 +99,7 @@ Time Director::step(Time now, bool is_running) {
   if (const std::optional<std::string> refusal = std::exchange(answers_->refusal, std::nullopt)) {
     if (refusal->empty()) on_committed();
     end_cut(*refusal, now);
+    if (refusal->empty()) fruitless_cuts_ = 0;
   }
   if (state_ == State::kResting && is_running) return rest(now);
   return state_ == State::kCutting ? cut_at_ + patience_ : kNever;
@@ -112,11 +126,17 @@ bool Director::adopt_purpose(const store::Snapshot& snapshot) {
 void Director::choose(std::vector<store::SnapshotSlot> slots) {
   state_ = State::kResting;
   for (const store::SnapshotSlot& slot : slots) files_.inherit(slot);
+  const auto passed_over = std::exchange(*lessons_.mutable_passed_over(), {});
+  for (const store::SnapshotSlot& slot : slots) {
+    if (std::ranges::count(passed_over, slot.rank()) > 0) lessons_.add_passed_over(slot.rank());
+  }
   for (store::SnapshotSlot& slot : slots) {
+    if (std::ranges::count(passed_over, slot.rank()) > 0) continue;
     const store::Snapshot& snapshot = slot.snapshot();
     const bool needs_other_key = !snapshot.key_name().empty() &&
                                  snapshot.key_name() != context_.vault.key_name() &&
                                  std::ranges::any_of(snapshot.parts(), &store::SnapshotPart::has_file);
+    has_lost_key_ = has_lost_key_ || needs_other_key;
     if (snapshot.parts().empty() || needs_other_key ||
         !policy::may_restore(troubles_, snapshot.troubles(), &slot == &slots.front()) ||
         !adopt_purpose(snapshot))
@@ -124,38 +144,72 @@ void Director::choose(std::vector<store::SnapshotSlot> slots) {
     if (troubles_ > snapshot.troubles()) probation_ = policy::probation_length(troubles_);
     // The first commit replaces one that was passed over. On probation, or in doubt, it spares the older.
     slot_ = probation_ > 0 || snapshot.is_doubtful() ? slots.front().number() % 2 : (slot.number() + 1) % 2;
+    source_rank_ = slot.rank();
     source_ = std::move(*slot.mutable_snapshot());
+    saved_work_ = duration_of(source_.work_seconds());
     if (!is_first_run_) ++rollbacks_;
     state_ = State::kPlacing;
     has_news_ = true;
     return;
   }
   hindered_ = {};
+  lessons_.clear_keeperless_seconds();
   has_lost_inheritance_ = is_first_run_;
 }
 
-Time Director::place(Time now) {
-  const sched::Roster& roster = tree_.roster();
-  std::vector<net::Peer> nodes;
-  for (size_t place = 0; place < roster.size(); ++place) {
-    if (place == 0 || roster.is_present(place)) nodes.push_back(roster.at(place));
-  }
+policy::Placement Director::place_on(const std::vector<net::Peer>& nodes) const {
   std::vector<uint64_t> part_bytes;
   std::vector<size_t> homes;
   for (const store::SnapshotPart& part : source_.parts()) {
     part_bytes.push_back(part.heap_bytes());
     homes.push_back(part.has_file() ? home_of(part, nodes) : SIZE_MAX);
   }
-  if (nodes.size() > nodes_seen_) last_joined_ = now;
-  nodes_seen_ = std::max(nodes_seen_, nodes.size());
+  const uint64_t job_bytes = spec_.limits().memory_bytes() == 0 ? UINT64_MAX : spec_.limits().memory_bytes();
   std::vector<uint64_t> node_bytes;
-  for (const net::Peer& node : nodes) node_bytes.push_back(room_on(node));
-  const policy::Placement placement = policy::place_parts(part_bytes, node_bytes, homes);
+  for (const net::Peer& node : nodes) {
+    const store::OddNode* odd = oddity_of(node);
+    node_bytes.push_back(
+        std::min(job_bytes, odd != nullptr ? odd->memory_bytes() : context_.settings.memory_limit_bytes));
+  }
+  return policy::place_parts(part_bytes, node_bytes, homes);
+}
+
+const store::OddNode* Director::oddity_of(const net::Peer& node) const {
+  const auto odd = std::ranges::find(odd_nodes_, node.bytes(), &store::OddNode::peer);
+  return odd == odd_nodes_.end() ? nullptr : &*odd;
+}
+
+// It has failed before, or would have to find a node that has the shared folder.
+bool Director::is_poor_host(const net::Peer& node) const {
+  if (node == context_.transport.self()) return false;
+  const store::OddNode* odd = oddity_of(node);
+  return std::ranges::count(lessons_.unfit_hosts(), node.bytes()) > 0 ||
+         (!(odd != nullptr ? odd->has_snapshots_folder() : context_.vault.is_shared()) &&
+          std::ranges::any_of(source_.parts(), is_in_shared_folder));
+}
+
+Time Director::place(Time now) {
+  const sched::Roster& roster = tree_.roster();
+  std::vector<net::Peer> all;
+  for (size_t place = 0; place < roster.size(); ++place) {
+    if (place == 0 || roster.is_present(place)) all.push_back(roster.at(place));
+  }
+  if (all.size() > nodes_seen_) last_joined_ = now;
+  nodes_seen_ = std::max(nodes_seen_, all.size());
+  std::vector<net::Peer> nodes = all;
+  std::erase_if(nodes, std::bind_front(&Director::is_poor_host, this));
+  policy::Placement placement = place_on(nodes);
+  if (!placement.fits && nodes.size() < all.size()) {
+    lessons_.clear_unfit_hosts();
+    nodes = all;
+    placement = place_on(nodes);
+  }
   if (!placement.fits) {
-    load_obstacle_ = node_bytes.front() == 0 ? context_.settings.name + " has no --snapshots folder"
-                                             : "the nodes have too little memory for its parts";
+    load_obstacle_ =
+        make_obstacle(wire::Obstacle::OUT_OF_REACH, "the nodes have too little memory for its parts");
     return endure_hindrance(now);
   }
+  load_obstacle_.reset();
   if (const Time end = last_joined_ + placement.wait; now < end && hindered_ < placement.wait) return end;
 
   wire::Restore& restore = *spec_.mutable_restore();
@@ -163,14 +217,15 @@ Time Director::place(Time now) {
   restore.set_key_ranges(source_.key_ranges());
   restore.set_crowded_share(placement.crowded_share);
   for (const size_t host : placement.hosts) restore.add_hosts(nodes[host].bytes());
+  std::vector<uint64_t> part_bytes;
   for (store::SnapshotPart part : source_.parts()) {
+    part_bytes.push_back(part.heap_bytes());
     part.clear_bytes();
     *restore.add_parts() = std::move(part);
   }
-  gathering_.set_source(source_);
+  gathering_.loading().set_source(source_);
   fullest_bytes_ = std::ranges::max(part_bytes);
   context_.store.resume_result(job_, source_.output());
-  load_obstacle_.clear();
   has_few_hosts_ = std::set(placement.hosts.begin(), placement.hosts.end()).size() < part_bytes.size();
   spdlog::info("job {} goes back to a snapshot of {} parts", job_.hex(), part_bytes.size());
   spdlog::debug("they have {} bytes, and go to nodes {}", fmt::join(part_bytes, " "),
@@ -180,48 +235,75 @@ Time Director::place(Time now) {
   return now;
 }
 
-uint64_t Director::room_on(const net::Peer& node) const {
-  const auto odd = std::ranges::find(odd_nodes_, node.bytes(), &store::OddNode::peer);
-  const bool is_odd = odd != odd_nodes_.end();
-  if (!(is_odd ? odd->has_snapshots_folder() : context_.vault.is_shared()) &&
-      std::ranges::any_of(source_.parts(), is_in_shared_folder))
-    return 0;
-  const uint64_t bytes = is_odd ? odd->memory_bytes() : context_.settings.memory_limit_bytes;
-  return spec_.limits().memory_bytes() == 0 ? bytes : std::min(bytes, spec_.limits().memory_bytes());
+Time Director::load(Time now, bool is_running) {
+  const wire::Loaded loaded = gathering_.loading().outcome();
+  if (loaded.has_obstacle()) {
+    on_obstacle(loaded.obstacle());
+    return now;
+  }
+  std::set<std::string> missing(spec_.restore().hosts().begin(), spec_.restore().hosts().end());
+  for (const std::string& host : loaded.hosts()) missing.erase(host);
+  if (missing.empty()) {
+    spdlog::debug("the snapshot has been loaded");
+    state_ = State::kResting;
+    announce(kLoadingEpoch);
+    committed_cut_at_ = cut_at_ = rested_since_ = now;
+    earliest_cut_ = now + (now - tree_.start());
+    return now;
+  }
+
+  if (!is_running) return kNever;
+  loading_since_ = std::min(loading_since_, now);
+  missing_since_ = loaded.is_under_way() ? kNever : std::min(missing_since_, now);
+  const auto has_left = [&](const std::string& host) {
+    return !tree_.roster().is_present(tree_.roster().place_of(net::Peer::from_bytes(host)).value_or(0));
+  };
+  const Time end =
+      loaded.is_under_way()
+          ? loading_since_ + policy::patience_with_hindrances(duration_of(source_.work_seconds()))
+      : std::ranges::any_of(missing, has_left) ? now
+                                               : missing_since_ + kPatienceWithLink;
+  if (now < end) return end;
+  lessons_.mutable_unfit_hosts()->Add(missing.begin(), missing.end());
+  on_obstacle(make_obstacle(wire::Obstacle::UNFIT_HOST,
+                            loaded.is_under_way() ? "a node took too long to load its part"
+                                                  : "a node was lost before it had loaded its part"));
+  return now;
 }
 
-void Director::on_loaded(const wire::Gathered& answer, Time now) {
-  load_obstacle_ = answer.obstacle();
-  if (!load_obstacle_.empty()) {
-    state_ = answer.is_hindrance() ? State::kHindered : State::kFailed;
-    has_news_ = true;
-    return;
-  }
-  // It may well have died with the last root. To repair its part could cost all the work that went into that.
-  if (answer.is_interrupted() &&
-      hindered_ < policy::patience_with_keepers(duration_of(source_.work_seconds()))) {
-    load_obstacle_ = "a node was lost before it had loaded its part";
-    state_ = State::kHindered;
-    return;
-  }
-  spdlog::debug("the snapshot has been loaded");
-  state_ = State::kResting;
-  announce(kLoadingEpoch);
-  committed_cut_at_ = cut_at_ = rested_since_ = now;
-  earliest_cut_ = now + (now - tree_.start());
+void Director::on_obstacle(wire::Obstacle obstacle) {
+  state_ = State::kHindered;
+  if (obstacle.kind() == wire::Obstacle::UNFIT_HOST && !obstacle.host().empty())
+    lessons_.add_unfit_hosts(obstacle.host());
+  if (obstacle.kind() == wire::Obstacle::DAMAGE) pass_over();
+  load_obstacle_ = std::move(obstacle);
+  has_news_ = true;
+}
+
+void Director::pass_over() {
+  state_ = State::kFailed;
+  lessons_.add_passed_over(source_rank_);
+}
+
+bool Director::lacks_keeper() const {
+  return load_obstacle_ && load_obstacle_->kind() == wire::Obstacle::NO_KEEPER;
 }
 
 bool Director::is_patient() const {
   const Duration work = duration_of(source_.work_seconds());
-  return hindered_ < (load_obstacle_ == Partners::kNoKeeper ? policy::patience_with_keepers(work)
-                                                            : policy::patience_with_hindrances(work));
+  if (lacks_keeper()) return duration_of(lessons_.keeperless_seconds()) < policy::patience_with_keepers(work);
+  const bool is_hosts = load_obstacle_ && load_obstacle_->kind() == wire::Obstacle::UNFIT_HOST;
+  return hindered_ < (is_hosts ? policy::patience_with_hosts(work) : policy::patience_with_hindrances(work));
 }
 
 Time Director::endure_hindrance(Time now) {
   const Time end = tree_.start() + policy::hindered_run_length(hindered_);
   if (is_patient() && now < end) return end;
-  state_ = is_patient() ? State::kGivenBack : State::kFailed;
+  state_ = State::kGivenBack;
+  if (!is_patient()) pass_over();
   hindered_ += now - tree_.start();
+  if (lacks_keeper())
+    lessons_.set_keeperless_seconds(lessons_.keeperless_seconds() + seconds(now - tree_.start()));
   return kNever;
 }
 
@@ -233,8 +315,9 @@ bool Director::excuse_want_of_room(Time now) {
 
 std::string Director::reason_to_end() const {
   if (has_moved_) return context_.settings.name + ", which ran its main, was far slower than the other nodes";
-  if (state_ == State::kHandedOver) return {};
-  return (has_failed() ? "a snapshot was passed over: " : "its snapshot had to wait: ") + load_obstacle_;
+  if (!load_obstacle_) return {};
+  return (state_ == State::kFailed ? "a snapshot was passed over: " : "its snapshot had to wait: ") +
+         load_obstacle_->reason();
 }
 
 void Director::announce(uint32_t epoch) {
@@ -302,14 +385,18 @@ void Director::commit(wire::Gathered gathered, Time now) {
            .threads = cost_.threads,
            .is_first = commits_ == 0 && !is_restored()};
   cost_.spent = spent_ += cost_.evaluators;
+  has_lost_base_ = has_lost_base_ || gathered.has_lost_base();
+  if (gathered.is_worth_repeating() && fruitless_cuts_ < kMostUnexplainedCuts) gathering_.ask_for_cut();
   if (!gathered.obstacle().empty() || gathered.is_interrupted()) return end_cut(gathered.obstacle(), now);
   auto& parts = *gathered.mutable_parts();
   const auto part_of = [&](const std::string& writer) {
     return std::ranges::find(parts, writer, &store::SnapshotPart::writer);
   };
-  offered_doubtful_ = std::ranges::any_of(gathering_.own_summary().needs(), [&](const std::string& node) {
-    return part_of(node) == parts.end();
-  });
+  detour_ = gathered.detour();
+  offered_doubtful_ =
+      !detour_.empty() || std::ranges::any_of(gathering_.own_summary().needs(), [&](const std::string& node) {
+        return part_of(node) == parts.end();
+      });
   part_of(context_.transport.self().bytes())->Swap(&parts[0]);
 
   store::SnapshotSlot slot;
@@ -322,14 +409,18 @@ void Director::commit(wire::Gathered gathered, Time now) {
   snapshot.mutable_parts()->Swap(&parts);
   snapshot.set_printed_bytes(source_.printed_bytes() + gathering_.own_summary().output_bytes());
   snapshot.set_key_ranges(source_.key_ranges() + tree_.roster().size());
-  snapshot.set_troubles(probation_ > 0 ? source_.troubles() : troubles_);
+  snapshot.set_troubles(probation_ > 0 ? troubles_ - 1 : troubles_);
   snapshot.set_is_doubtful(offered_doubtful_);
   snapshot.set_work_seconds(source_.work_seconds() + seconds(cut_at_ - tree_.start()));
+  offered_work_ = duration_of(snapshot.work_seconds());
   offered_heap_bytes_ = 0;
   for (const store::SnapshotPart& part : snapshot.parts()) offered_heap_bytes_ += part.heap_bytes();
   cost_.replica_bytes = snapshot.ByteSizeLong() + snapshot.printed_bytes() % store::kChunkBytes;
-  if (!files_.offer(snapshot, gathered.epoch())) return end_cut("", now);
-  uses_own_disks_ = std::ranges::any_of(snapshot.parts(), is_on_own_disks);
+  if (!files_.offer(snapshot, gathered.epoch())) {
+    announce(tree_.cut().epoch());
+    return end_cut("", now);
+  }
+  uses_own_disks_ = !detour_.empty() || std::ranges::any_of(snapshot.parts(), is_on_own_disks);
   state_ = State::kCommitting;
   context_.store.commit_snapshot(job_, std::move(slot), [answers = answers_](std::string refusal) {
     answers->refusal = std::move(refusal);
@@ -341,8 +432,12 @@ void Director::on_committed() {
   if (files_.commit(slot_)) announce(tree_.cut().epoch());
   ++commits_;
   heap_bytes_ = offered_heap_bytes_;
+  saved_work_ = offered_work_;
   has_moved_ = tree_.cut().epoch() == moving_epoch_;
   hindered_ = {};
+  lessons_.clear_unfit_hosts();
+  lessons_.clear_keeperless_seconds();
+  has_lost_base_ = false;
   committed_cut_at_ = cut_at_;
   if (probation_ > 0) --probation_;
   if (probation_ == 0 && !offered_doubtful_) slot_ = 1 - slot_;
@@ -350,7 +445,8 @@ void Director::on_committed() {
 
 void Director::end_cut(std::string obstacle, Time now) {
   // Also after a failure, or files would fill the folder while nothing can be committed.
-  remove_unkept(context_.vault, job_, files_.kept(next_epoch()));
+  context_.keeper.remove_unkept(job_, files_.kept(next_epoch()), /*also_if_shared=*/true);
+  ++fruitless_cuts_;
   cost_.elapsed = obstacle.empty() ? now - cut_at_ : Duration{};
   rested_since_ = now;
   back_off_ = !obstacle.empty() && obstacle == obstacle_ ? kBackOff : 1;
@@ -363,27 +459,53 @@ void Director::end_cut(std::string obstacle, Time now) {
 
 void Director::hand_over() { last_epoch_ = next_epoch(); }
 
+// It is empty if there is none.
+std::string Director::wait_to_explain(Time now) const {
+  if (load_obstacle_) return state_ == State::kFailed ? "" : load_obstacle_->reason();
+  if (!obstacle_.empty()) return "its last snapshot failed: " + obstacle_;
+  if (fruitless_cuts_ > kMostUnexplainedCuts) return "its last snapshot failed: nodes keep coming and going";
+  if (now - cut_at_ < std::max(kLongestUnexplainedWait, 2 * cost_.elapsed)) return "";
+  switch (state_) {
+    case State::kListing:
+      return "the replicas have not answered";
+    case State::kPlacing:
+      return "its parts would only just fit, and more nodes may join";
+    case State::kLoading:
+      return "its nodes are still loading it";
+    case State::kCutting:
+      return "its next snapshot still waits for a node's part";
+    case State::kCommitting:
+      return "its next snapshot still waits for the replicas";
+    default:
+      return "";
+  }
+}
+
 void Director::describe(store::Stats& stats, store::Progress& progress, Time now) const {
   auto& more = *stats.mutable_more();
   more["rollbacks"] = static_cast<double>(rollbacks_);
   more["snapshots"] = static_cast<double>(commits_);
   more["snapshot_bytes"] = static_cast<double>(heap_bytes_);
   more["snapshot_seconds"] = seconds(spent_);
-  progress.set_snapshot_age_seconds(seconds(now - committed_cut_at_));
+  progress.set_snapshot_age_seconds(seconds(now - committed_cut_at_ + (has_lost_base_ ? saved_work_ : 0s)));
   progress.set_parting_seconds(tree_.state() == JobTree::State::kRunning ? seconds(parting_patience(now))
                                                                          : 0);
   progress.set_is_root_slow(has_moved_);
   progress.set_hindered_seconds(seconds(hindered_));
-  if (!load_obstacle_.empty() && !has_failed())
-    stats.add_notes("the job waits to go back to its snapshot: " + load_obstacle_);
-  if (tree_.state() != JobTree::State::kRunning) return;
-  if (obstacle_.empty() && uses_own_disks_)
-    stats.add_notes(
-        "the job's progress would not outlive all of its nodes' disks, since they have no --snapshots "
-        "folder");
-  if (!obstacle_.empty())
-    stats.add_notes("the job's progress would not outlive its nodes, since its last snapshot failed: " +
-                    obstacle_);
+  *progress.mutable_lessons() = lessons_;
+  const std::string wait = wait_to_explain(now);
+  if (is_restoring()) {
+    progress.set_waits_for_store(true);
+    if (!wait.empty()) stats.add_notes("the job waits to go back to its snapshot: " + wait);
+  }
+  if (is_restoring() || tree_.state() != JobTree::State::kRunning) return;
+  if (!wait.empty()) {
+    stats.add_notes("the job's progress would not outlive its nodes, since " + wait);
+  } else if (uses_own_disks_) {
+    stats.add_notes("the job's progress would not outlive all of its nodes' disks, since " +
+                    (detour_.empty() ? "they have no --snapshots folder"
+                                     : "the --snapshots folder cannot be used: " + detour_));
+  }
 }
 
 }  // namespace lazuli::node

@@ -2,6 +2,7 @@
 // says when to cut, and commits. Protocol logic, on the loop's thread.
 //
 //     listing --> placing --> loading --> resting --> cutting --> committing --> resting, or handed over
+//        |           |           |--> failed: the snapshot is passed over
 //        |           |           '--> hindered --> given back, or failed
 //        |           '--> given back, or failed
 //        '--> resting, if there is no snapshot to use. A first run begins there.
@@ -29,6 +30,10 @@ class Director {
   [[nodiscard]] bool has_chosen() const { return state_ > State::kPlacing && !should_end(); }
   [[nodiscard]] bool is_restored() const { return spec_.has_restore(); }
   [[nodiscard]] bool has_source() const { return !source_.parts().empty(); }
+  // It has yet to let the run go on, and may never.
+  [[nodiscard]] bool is_restoring() const { return state_ < State::kResting || load_obstacle_.has_value(); }
+  // It has left out a snapshot whose files were sealed under another cluster key.
+  [[nodiscard]] bool has_lost_key() const { return has_lost_key_; }
   // It was to resume another job, and can use none of its snapshots.
   [[nodiscard]] bool has_lost_inheritance() const { return has_lost_inheritance_; }
   // The output that is in the store already, and how much of that the run will print again.
@@ -50,9 +55,11 @@ class Director {
   [[nodiscard]] std::string reason_to_end() const;
   // The run has run out of memory. Returns whether that is a hindrance, as it had too few hosts.
   bool excuse_want_of_room(Time now);
-  [[nodiscard]] bool has_failed() const { return state_ == State::kFailed; }
 
   [[nodiscard]] uint64_t commits() const { return commits_; }
+  [[nodiscard]] bool is_cutting() const { return state_ == State::kCutting; }
+  // The time that went into the newest snapshot which this run has committed or gone back to.
+  [[nodiscard]] Duration saved_work() const { return saved_work_; }
   // In the last snapshot that was committed.
   [[nodiscard]] uint64_t heap_bytes() const { return heap_bytes_; }
   void describe(store::Stats& stats, store::Progress& progress, Time now) const;
@@ -77,11 +84,18 @@ class Director {
     std::optional<std::string> refusal;  // Empty if the commit has succeeded.
   };
 
+  Time advance(Time now, bool is_running);
   bool adopt_purpose(const store::Snapshot& snapshot);
   void choose(std::vector<store::SnapshotSlot> slots);
   Time place(Time now);
-  [[nodiscard]] uint64_t room_on(const net::Peer& node) const;
-  void on_loaded(const wire::Gathered& answer, Time now);
+  [[nodiscard]] policy::Placement place_on(const std::vector<net::Peer>& nodes) const;
+  [[nodiscard]] const store::OddNode* oddity_of(const net::Peer& node) const;
+  [[nodiscard]] bool is_poor_host(const net::Peer& node) const;
+  Time load(Time now, bool is_running);
+  void on_obstacle(wire::Obstacle obstacle);
+  void pass_over();
+  [[nodiscard]] std::string wait_to_explain(Time now) const;
+  [[nodiscard]] bool lacks_keeper() const;
   [[nodiscard]] bool is_patient() const;
   Time endure_hindrance(Time now);
   void announce(uint32_t epoch);
@@ -103,14 +117,20 @@ class Director {
   bool is_first_run_;
   bool inherits_manner_;
   bool has_lost_inheritance_ = false;
+  bool has_lost_key_ = false;
   State state_ = State::kResting;
   std::shared_ptr<Answers> answers_ = std::make_shared<Answers>();
   bool has_news_ = false;
 
   store::Snapshot source_;
+  uint64_t source_rank_ = 0;
+  store::Lessons lessons_;
   std::vector<store::OddNode> odd_nodes_;
   Duration hindered_;  // In the runs before, and in this one once it is given back.
-  std::string load_obstacle_;
+  std::optional<wire::Obstacle> load_obstacle_;
+  Time loading_since_ = kNever;  // On this node.
+  Time missing_since_ = kNever;  // A host, though all nodes that are in touch have loaded.
+  Time next_report_;             // While it is restoring.
   bool has_few_hosts_ = false;
   size_t nodes_seen_ = 0;
   Time last_joined_;
@@ -119,7 +139,10 @@ class Director {
   FilesInUse files_;
   bool offered_doubtful_ = false;
   bool uses_own_disks_ = false;
-  uint32_t slot_ = 0;  // The next to be written.
+  std::string detour_;  // As in wire::Gathered.
+  bool has_lost_base_ = false;
+  int fruitless_cuts_ = 0;  // In a row.
+  uint32_t slot_ = 0;       // The next to be written.
   Time cut_at_;
   Time rested_since_;
   Time earliest_cut_;
@@ -134,6 +157,8 @@ class Director {
   bool has_moved_ = false;
 
   Time committed_cut_at_;
+  Duration saved_work_{};
+  Duration offered_work_{};
   uint64_t commits_ = 0;
   Duration spent_{};
   uint64_t heap_bytes_ = 0;

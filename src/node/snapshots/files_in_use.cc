@@ -31,9 +31,12 @@ bool FilesInUse::offer(const store::Snapshot& snapshot, uint32_t epoch) {
   const auto is_in_use = [&](const store::SnapshotPart& base) {
     return named_[0].files.contains(base.file()) || named_[1].files.contains(base.file());
   };
+  unfounded_.clear();
+  offered_epoch_ = epoch;
   for (const store::SnapshotPart& part : snapshot.parts()) {
-    if (!std::ranges::all_of(part.bases(), is_in_use)) return false;
+    if (!std::ranges::all_of(part.bases(), is_in_use)) unfounded_.push_back(part.writer());
   }
+  if (!unfounded_.empty()) return false;
   named_.back() = {epoch, files_of(snapshot)};
   return true;
 }
@@ -61,6 +64,8 @@ void FilesInUse::describe(wire::Cut& cut) const {
   cut.mutable_kept()->mutable_prefixes()->Add(prefixes.begin(), prefixes.end());
   cut.mutable_kept()->set_first_new(first_new);
   cut.set_committed_epoch(committed_epoch_);
+  cut.mutable_unfounded()->Add(unfounded_.begin(), unfounded_.end());
+  if (!unfounded_.empty()) cut.set_unfounded_epoch(offered_epoch_);
 }
 
 }  // namespace lazuli::node

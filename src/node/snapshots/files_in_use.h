@@ -4,6 +4,7 @@
 #include <array>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "node/node.pb.h"
 
@@ -18,7 +19,8 @@ class FilesInUse {
 
   // One of an earlier run.
   void inherit(const store::SnapshotSlot& slot);
-  // Before a commit, which may be stored even if it fails. Returns false if one of its bases is out of use.
+  // Before a commit, which may be stored even if it fails. Returns false if one of its bases is out of use,
+  // as when the last was committed without its writer. Later cuts tell that writer so.
   bool offer(const store::Snapshot& snapshot, uint32_t epoch);
   // Returns whether it has any file.
   bool commit(uint32_t slot);
@@ -37,6 +39,8 @@ class FilesInUse {
   uint64_t attempt_;
   std::array<Named, 3> named_;  // By each slot, and by the last offer.
   uint32_t committed_epoch_ = 0;
+  uint32_t offered_epoch_ = 0;
+  std::vector<std::string> unfounded_;  // As in wire::Cut.
 };
 
 }  // namespace lazuli::node

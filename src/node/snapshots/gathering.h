@@ -1,11 +1,9 @@
-// What every node does for one run's snapshots: it restores the parts that are meant for it, has its worker
-// cut when the root says so, and gathers the parts of the nodes below it. Protocol logic, on the loop's
-// thread.
+// What every node does for one run's snapshots: it has its worker cut when the root says so, and gathers the
+// parts of the nodes below it. Its Loading restores one. Protocol logic, on the loop's thread.
 //
 // The root's pulses name an epoch. Each node answers its parent once, when it has its own part and the
-// answers of those that were its children then. If one of them is lost meanwhile, that snapshot has failed.
-// In a run that restores one, the first epoch has no parts, and an answer says that the nodes have loaded
-// theirs.
+// answers of those that were its children then. If one of them is lost meanwhile, or goes back to another
+// parent, that snapshot has failed. The first epoch has no cut: it is that of loading.
 #pragma once
 
 #include <functional>
@@ -14,7 +12,7 @@
 
 #include "node/context.h"
 #include "node/job_tree.h"
-#include "node/snapshots/part_feeder.h"
+#include "node/snapshots/loading.h"
 #include "node/snapshots/part_shelf.h"
 
 namespace lazuli::node {
@@ -23,26 +21,12 @@ inline constexpr uint32_t kLoadingEpoch = 1;
 
 class Gathering {
  public:
-  using Order = std::function<void(snapshot::wire::Order, Time now)>;
+  using Order = Loading::Order;
 
   Gathering(const Context& context, RunId run, const wire::Spec& spec, JobTree& tree, Order order)
-      : context_(context),
-        run_(run),
-        spec_(spec),
-        tree_(tree),
-        order_(std::move(order)),
-        shelf_(context, run, spec) {}
+      : context_(context), run_(run), spec_(spec), tree_(tree), order_(std::move(order)) {}
 
-  // For the root, once the spec says what to restore. Others ask it for the parts that are in no file.
-  void set_source(const store::Snapshot& snapshot) { source_ = &snapshot; }
-  // Whether the worker can start. It fetches what that needs.
-  bool prepare();
-  // Just after the worker has started.
-  void begin(Time now);
-  // The worker has been given all of its parts. Until then it must get no message.
-  [[nodiscard]] bool has_begun() const { return has_begun_; }
-  // The root hears of that, and ends the run.
-  [[nodiscard]] bool has_failed_to_load() const { return load_obstacle_ && !load_obstacle_->empty(); }
+  Loading& loading() { return loading_; }
 
   // These two throw Error on a malformed one.
   void on_message(const net::Peer& from, wire::SnapshotMessage message);
@@ -61,7 +45,9 @@ class Gathering {
   [[nodiscard]] const snapshot::wire::Summary& own_summary() const { return shelf_.summary(); }
 
  private:
-  [[nodiscard]] std::vector<store::SnapshotPart> parts_for(const net::Peer& host) const;
+  [[nodiscard]] bool has_turn_to_sweep(uint32_t epoch) const;
+  void order_worker(Time now);
+  void forget_former_children();
   void begin_epoch(uint32_t epoch);
   void add(wire::Gathered more);
   [[nodiscard]] size_t inline_bytes() const;
@@ -72,22 +58,12 @@ class Gathering {
   const wire::Spec& spec_;
   JobTree& tree_;
   Order order_;
-  PartShelf shelf_;
-  PartFeeder feeder_{context_};
-
-  // Restoring.
-  const store::Snapshot* source_ = nullptr;
-  net::Watch root_watch_;
-  bool has_asked_root_ = false;
-  bool has_fetched_ = false;
-  std::optional<std::string> load_obstacle_;  // Empty once the worker has loaded its parts.
-  bool is_hindered_ = false;
-  bool has_worker_ = false;
-  bool has_begun_ = false;
+  PartShelf shelf_{context_, run_, spec_, tree_.cut()};
+  Loading loading_{context_, spec_, tree_, order_, std::bind_front(&Gathering::send, this)};
   bool has_joined_ = false;
 
   // The epoch in hand.
-  uint32_t epoch_ = 0;
+  uint32_t epoch_ = kLoadingEpoch;
   uint32_t ordered_epoch_ = 0;
   uint32_t base_ = 0;
   bool awaits_own_ = false;

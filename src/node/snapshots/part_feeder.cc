@@ -1,12 +1,33 @@
 #include "node/snapshots/part_feeder.h"
 
-namespace lazuli::node {
+#include <algorithm>
 
-void PartFeeder::start(const Hash& folder, std::vector<store::SnapshotPart> parts) {
+namespace lazuli::node {
+namespace {
+
+using wire::Obstacle;
+
+// Of a file in a shared folder, by a node that has one itself. Mostly they all see the same.
+constexpr size_t kMostOpinions = 16;
+
+}  // namespace
+
+Obstacle make_obstacle(Obstacle::Kind kind, std::string reason) {
+  Obstacle obstacle;
+  obstacle.set_kind(kind);
+  obstacle.set_reason(std::move(reason));
+  return obstacle;
+}
+
+void PartFeeder::start(const Hash& folder, const std::vector<store::SnapshotPart>& parts) {
   folder_ = folder;
   for (size_t part = 0; part < parts.size(); ++part) {
-    const auto add = [&](const store::SnapshotPart& file) {
-      files_.push_back({part, file, context_.partners.likely_keepers(file)});
+    const auto add = [&](const store::SnapshotPart& record) {
+      File& file = files_.emplace_back(part, record);
+      for (const std::string& keeper : record.keepers())
+        file.last_known.push_back(net::Peer::from_bytes(keeper));
+      if (record.keepers().empty()) file.last_known.push_back(net::Peer::from_bytes(parts[part].writer()));
+      file.unrefuted_marks = {record.marks().begin(), record.marks().end()};
     };
     std::ranges::for_each(parts[part].bases(), add);
     add(parts[part]);
@@ -15,61 +36,76 @@ void PartFeeder::start(const Hash& folder, std::vector<store::SnapshotPart> part
 
 std::vector<snapshot::wire::Piece> PartFeeder::take_pieces() {
   constexpr ptrdiff_t kMostUntaken = 16;
-  while (!files_.empty() && !is_reading_ && obstacle_.empty() && untaken_ < kMostUntaken) read_next();
+  while (!files_.empty() && !is_reading_ && !obstacle_ && untaken_ < kMostUntaken) read_next();
   untaken_ += std::ssize(pieces_);
   return std::exchange(pieces_, {});
 }
 
 void PartFeeder::read_next() {
-  const store::SnapshotPart& file = files_.front().record;
-  if (!file.has_file()) {
-    if (Hash::of(file.bytes()).view() != file.hash())
-      return fail("one of its parts is damaged", /*is_damaged=*/true);
-    return on_read({.pieces = {file.bytes()}});
+  File& file = files_.front();
+  if (!file.record.has_file()) {
+    wire::PartReply whole;
+    whole.add_pieces(std::move(*file.record.mutable_bytes()));
+    if (Hash::of(whole.pieces(0)).view() == file.record.hash()) return on_read(std::move(whole));
+    obstacle_ = make_obstacle(Obstacle::DAMAGE, "one of its parts is damaged");
+    return;
   }
-  if (!(file.keepers().empty() ? context_.vault.is_shared() : context_.vault.exists()))
-    return fail(context_.settings.name + " has no --snapshots folder", /*is_damaged=*/false);
+  if (file.nodes.empty()) {
+    file.nodes = context_.partners.likely_keepers(file.last_known);
+    std::ranges::stable_partition(file.nodes,
+                                  [&](const net::Peer& node) { return !unreachable_.contains(node); });
+    if (file.record.keepers().empty() && context_.vault.is_shared())
+      file.nodes.resize(std::min(file.nodes.size(), kMostOpinions));
+  }
+  wire::PartRequest request =
+      request_about({folder_, file.record.file()}, Hash::from_bytes(file.record.hash()));
+  *request.mutable_read() = file.bookmark;
   is_reading_ = true;
-  context_.vault.read(folder_, file.file(), Hash::from_bytes(file.hash()), files_.front().bookmark,
-                      [this, lifetime = std::weak_ptr(lifetime_)](Vault::Portion portion) {
-                        if (!lifetime.expired()) on_read(std::move(portion));
-                      });
+  context_.partners.call(file.nodes.front(), std::move(request),
+                         [this, lifetime = std::weak_ptr(lifetime_)](wire::PartReply reply) {
+                           if (lifetime.expired()) return;
+                           is_reading_ = false;
+                           reply.obstacle().empty() ? on_read(std::move(reply)) : on_refused(reply);
+                         });
 }
 
-void PartFeeder::on_read(Vault::Portion portion) {
+void PartFeeder::on_read(wire::PartReply reply) {
   File& file = files_.front();
-  if (!portion.obstacle.empty())
-    return file.record.keepers().empty() ? fail(portion.obstacle, portion.is_damaged) : try_next_keeper();
-  for (bool is_first = file.bookmark.pieces == 0; std::string & bytes : portion.pieces) {
+  for (bool is_first = file.bookmark.pieces() == 0; std::string & bytes : *reply.mutable_pieces()) {
     snapshot::wire::Piece& piece = pieces_.emplace_back();
     piece.set_number(file.part);
     piece.set_bytes(std::move(bytes));
     piece.set_begins_file(std::exchange(is_first, false));
   }
-  is_reading_ = false;
-  if (portion.next)
-    file.bookmark = *portion.next;
+  if (reply.has_next())
+    file.bookmark = reply.next();
   else
     files_.pop_front();
 }
 
-void PartFeeder::try_next_keeper() {
+// See Note [Marks].
+void PartFeeder::on_refused(const wire::PartReply& reply) {
   File& file = files_.front();
-  if (file.keepers.empty()) return fail(Partners::kNoKeeper, /*is_damaged=*/false);
-  const net::Peer keeper = file.keepers.front();
-  file.keepers.pop_front();
-  file.bookmark = {};
-  context_.partners.pull({keeper, folder_, file.record.file()},
-                         [this, lifetime = std::weak_ptr(lifetime_)](bool is_whole) {
-                           if (lifetime.expired()) return;
-                           is_reading_ = !is_whole;
-                           if (!is_whole) try_next_keeper();
-                         });
-}
+  const net::Peer node = file.nodes.front();
+  file.nodes.pop_front();
+  if (reply.is_unreachable()) unreachable_.insert(node);
+  const auto note = [&](Obstacle::Kind kind, const std::string& reason) {
+    if (!file.obstacle || kind > file.obstacle->kind()) file.obstacle = make_obstacle(kind, reason);
+  };
 
-void PartFeeder::fail(std::string obstacle, bool is_damaged) {
-  obstacle_ = std::move(obstacle);
-  is_damaged_ = is_damaged;
+  const bool is_shared = file.record.keepers().empty();
+  const auto is_its_machine = [&](const net::Peer& keeper) { return keeper.address.ip == node.address.ip; };
+  const bool is_needed =
+      is_shared ? !context_.vault.is_shared() : std::ranges::any_of(file.last_known, is_its_machine);
+  note(Obstacle::NO_KEEPER, "one of its parts is on the disk of no node that is here");
+  if (is_shared || (is_needed && !reply.is_lacking())) note(Obstacle::OUT_OF_REACH, reply.obstacle());
+  if (is_needed && reply.is_unreachable())
+    note(Obstacle::UNFIT_HOST, fmt::format("{} from {}", reply.obstacle(), context_.settings.name));
+  for (const uint64_t mark : reply.marks()) {
+    if (file.unrefuted_marks.erase(mark) > 0 && file.unrefuted_marks.empty())
+      note(Obstacle::DAMAGE, reply.obstacle());
+  }
+  if (file.nodes.empty()) obstacle_ = file.obstacle;
 }
 
 }  // namespace lazuli::node

@@ -1,9 +1,10 @@
 // Gives a worker the parts that it is to restore, as fast as it takes them, so that the node never holds much
-// of them. On the loop's thread.
+// of them. Where one copy of a file fails, it goes on in another node's. On the loop's thread.
 #pragma once
 
 #include <deque>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -15,38 +16,42 @@ class PartFeeder {
  public:
   explicit PartFeeder(const Context& context) : context_(context) {}
 
-  // Each part that is not in a file must have its bytes.
-  void start(const Hash& folder, std::vector<store::SnapshotPart> parts);
+  // Each part that is not in a file must have its bytes. Throws Error on a malformed one.
+  void start(const Hash& folder, const std::vector<store::SnapshotPart>& parts);
   // Those that the worker should have now.
   std::vector<snapshot::wire::Piece> take_pieces();
   void on_piece_taken() { --untaken_; }
 
+  [[nodiscard]] bool awaits_worker() const { return untaken_ > 0; }
   [[nodiscard]] bool is_done() const { return files_.empty() && pieces_.empty(); }
-  [[nodiscard]] const std::string& obstacle() const { return obstacle_; }
-  [[nodiscard]] bool is_damaged() const { return is_damaged_; }
+  [[nodiscard]] const std::optional<wire::Obstacle>& obstacle() const { return obstacle_; }
 
  private:
   struct File {
     size_t part = 0;
     store::SnapshotPart record;
-    std::deque<net::Peer> keepers;  // That have yet to be tried.
-    Vault::Bookmark bookmark;
+    std::vector<net::Peer> last_known;  // Its keepers and its writer.
+    std::deque<net::Peer> nodes;        // That have yet to fail it. Empty until one has been asked.
+    wire::Bookmark bookmark;
+    std::set<uint64_t> unrefuted_marks;
+    std::optional<wire::Obstacle> obstacle;  // The most telling so far.
   };
 
   void read_next();
-  void on_read(Vault::Portion portion);
-  void try_next_keeper();
-  void fail(std::string obstacle, bool is_damaged);
+  void on_read(wire::PartReply reply);
+  void on_refused(const wire::PartReply& reply);
 
   const Context& context_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Answers may come after the run has ended.
   Hash folder_;
   std::deque<File> files_;
+  std::set<net::Peer> unreachable_;
   bool is_reading_ = false;
   std::vector<snapshot::wire::Piece> pieces_;
   ptrdiff_t untaken_ = 0;
-  std::string obstacle_;
-  bool is_damaged_ = false;
+  std::optional<wire::Obstacle> obstacle_;
 };
+
+wire::Obstacle make_obstacle(wire::Obstacle::Kind kind, std::string reason);
 
 }  // namespace lazuli::node

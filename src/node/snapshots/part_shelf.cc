@@ -15,151 +15,271 @@ constexpr size_t kMaxPieceBytes = size_t{1} << 20;
 constexpr size_t kMostPartBytesPerLimit = 4;
 // Of a processor: to pass it on, encrypt it, write it and have a partner do so.
 constexpr Duration kStoringPerByte = 3ns;
-constexpr const char* kLostFile = "one of its files has gone";
+constexpr Duration kCheckingPerByte = 1ns;
+constexpr uint32_t kLongestRestEpochs = 64;
+constexpr const char* kLostFile = "one of its files has gone, or is damaged";
+
+void give_up(Partners& partners, const net::Peer& keeper, const Vault::File& file) {
+  wire::PartRequest request = request_about(file);
+  request.set_give_up(true);
+  partners.call(keeper, std::move(request), [](const wire::PartReply& /*reply*/) {});
+}
 
 }  // namespace
-
-struct PartShelf::Storing {
-  void on_spread(store::SnapshotPart* file, const std::optional<std::vector<net::Peer>>& keepers) {
-    if (!keepers) {
-      shared->broken_epoch = std::max(shared->broken_epoch, own.epoch());
-      if (own.obstacle().empty()) own.set_obstacle(kLostFile);
-    }
-    for (const net::Peer& keeper : keepers.value_or(std::vector<net::Peer>()))
-      file->add_keepers(keeper.bytes());
-    if (--open_files == 0 && (!shared->stored || shared->stored->epoch() <= own.epoch()))
-      shared->stored = own;
-  }
-
-  std::shared_ptr<Shared> shared;
-  wire::Gathered own;
-  int open_files = 0;
-};
 
 std::string PartShelf::file_suffix() const {
   constexpr size_t kDigits = 24;
   return Hash::of(fmt::format("{} {}", run_, context_.transport.self().bytes())).hex().substr(0, kDigits);
 }
 
-std::string PartShelf::file_name(uint32_t epoch) const {
-  return part_file_prefix(spec_.attempt(), epoch) + file_suffix();
-}
-
-void PartShelf::open_file() {
-  if (!draft_) draft_ = context_.vault.begin(Hash::from_bytes(spec_.job()), file_name(epoch_));
-  const std::string bytes = std::exchange(bytes_, {});
-  for (size_t at = 0; at < bytes.size(); at += kMaxPieceBytes)
-    context_.vault.append(draft_, bytes.substr(at, kMaxPieceBytes), {});
+Vault::File PartShelf::file_of(uint32_t epoch) const {
+  return {Hash::from_bytes(spec_.job()), part_file_prefix(spec_.attempt(), epoch) + file_suffix()};
 }
 
 void PartShelf::begin(uint32_t epoch) {
-  if (draft_) context_.vault.give_up(std::exchange(draft_, nullptr));
-  epoch_ = epoch;
-  size_bytes_ = 0;
-  bytes_ = std::string();
+  if (part_->state == State::kSending) give_up(context_.partners, part_->file.keeper, file_of(part_->epoch));
+  *credit_ += part_->uncredited_pieces;
+  part_ = std::make_shared<Part>(epoch);
+}
+
+void PartShelf::call(const net::Peer& node, wire::PartRequest request, Partners::OnReply done) {
+  context_.partners.call(node, std::move(request),
+                         [part = std::weak_ptr(part_), done = std::move(done)](wire::PartReply reply) {
+                           if (!part.expired()) done(std::move(reply));
+                         });
 }
 
 void PartShelf::on_piece(snapshot::wire::Piece& piece, size_t inline_bytes) {
-  if (piece.number() < epoch_ || piece.number() <= summary_.epoch() || piece.bytes().size() > kMaxPieceBytes)
+  if (piece.number() < part_->epoch || piece.number() <= summary_.epoch() ||
+      piece.bytes().size() > kMaxPieceBytes)
     throw Error("its worker gave a senseless piece of a snapshot");
-  if (piece.number() > epoch_) begin(piece.number());
-  size_bytes_ += piece.bytes().size();
-  if (size_bytes_ / kMostPartBytesPerLimit >
+  if (piece.number() > part_->epoch) begin(piece.number());
+  Part& part = *part_;
+  part.file.bytes += piece.bytes().size();
+  if (part.file.bytes / kMostPartBytesPerLimit >
       context_.settings.memory_limit_bytes + context_.settings.disk_bytes)
     throw Error("its worker gave a part of a snapshot that has no end");
-  if (!draft_ && (size_bytes_ <= inline_bytes || !context_.vault.exists())) {
-    size_bytes_ <= inline_bytes ? bytes_ += piece.bytes() : bytes_ = std::string();
-    ++shared_->credit;
-    return;
-  }
-  open_file();
-  context_.vault.append(draft_, std::move(*piece.mutable_bytes()), [shared = shared_] { ++shared->credit; });
+  if (part.state == State::kSending) return send(std::move(*piece.mutable_bytes()), 1);
+  part.held += piece.bytes();
+  if (part.state == State::kHomeless && part.file.bytes > kMostInlineBytes) part.held = std::string();
+  ++(part.state == State::kSeeking ? part.uncredited_pieces : *credit_);
+  if (part.state == State::kHolding && part.file.bytes > inline_bytes) seek();
 }
 
-void PartShelf::on_summary(snapshot::wire::Summary summary, const wire::Cut& cut) {
-  if (summary.epoch() < epoch_ || summary.epoch() <= summary_.epoch())
-    throw Error("its worker gave a senseless part of a snapshot");
-  if (summary.epoch() > epoch_) begin(summary.epoch());
-  summary_ = std::move(summary);
+void PartShelf::seek() {
+  // If a second node cannot write there either, it is the folder that fails.
+  constexpr size_t kTriesOfSharedFolder = 2;
+  std::deque<net::Peer> nodes = context_.partners.choose().candidates;
+  nodes.push_front(context_.transport.self());
+  const size_t shared_tries = context_.vault.is_shared() ? std::min(kTriesOfSharedFolder, nodes.size()) : 0;
+  for (size_t node = 0; node < shared_tries; ++node)
+    part_->places.push_back({.node = nodes[node], .must_be_shared = true});
+  for (const net::Peer& node : nodes) part_->places.push_back({node});
+  for (const net::Peer& node : nodes) {
+    if (!rests_.empty()) part_->places.push_back({.node = node, .may_have_failed = true});
+  }
+  part_->state = State::kSeeking;
+  ask_next_place();
+}
 
+void PartShelf::ask_next_place() {
+  const Place place = part_->places.front();
+  const Vault::File file = file_of(part_->epoch);
+  wire::PartRequest request = request_about(file);
+  request.mutable_open()->set_must_be_shared(place.must_be_shared);
+  for (const auto& [folder, rest] : rests_) {
+    if (folder.first != place.node || place.may_have_failed || part_->epoch > rest.until_epoch) continue;
+    request.mutable_open()->add_shunned_marks(folder.second);
+    if (part_->refusal.empty()) part_->refusal = rest.reason;
+  }
+  context_.partners.call(
+      place.node, std::move(request),
+      [=, this, part = std::weak_ptr(part_), &partners = context_.partners](const wire::PartReply& reply) {
+        if (!part.expired()) return on_opened(reply);
+        if (reply.obstacle().empty()) give_up(partners, place.node, file);
+      });
+}
+
+void PartShelf::on_opened(const wire::PartReply& reply) {
+  Part& part = *part_;
+  part.file.keeper = part.places.front().node;
+  part.places.pop_front();
+  if (part.refusal.empty()) part.refusal = reply.obstacle();
+  if (!reply.obstacle().empty() && !part.places.empty()) return ask_next_place();
+
+  *credit_ += std::exchange(part.uncredited_pieces, 0);
+  part.state = reply.obstacle().empty() ? State::kSending : State::kHomeless;
+  part.file.is_shared = part.state == State::kSending && reply.is_shared();
+  if (!reply.marks().empty()) part.file.mark = reply.marks(0);
+  if (context_.vault.is_shared() && !part.file.is_shared &&
+      std::exchange(detour_, part.refusal) != part.refusal)
+    spdlog::warn("job {} cannot use the --snapshots folder: {}", Hash::from_bytes(spec_.job()).hex(),
+                 detour_);
+  if (part.state == State::kSending) {
+    const std::string held = std::exchange(part.held, {});
+    for (size_t at = 0; at < held.size(); at += kMaxPieceBytes) send(held.substr(at, kMaxPieceBytes), 0);
+  }
+  if (part.own) conclude();
+}
+
+void PartShelf::send(std::string bytes, size_t credit) {
+  if (!part_->failure.empty()) {
+    *credit_ += credit;
+    return;
+  }
+  wire::PartRequest request = request_about(file_of(part_->epoch));
+  request.set_append(std::move(bytes));
+  context_.partners.call(
+      part_->file.keeper, std::move(request),
+      [credit, total = credit_, weak = std::weak_ptr(part_)](const wire::PartReply& reply) {
+        *total += credit;
+        if (const auto part = weak.lock(); part && part->failure.empty()) part->failure = reply.obstacle();
+      });
+}
+
+void PartShelf::on_summary(snapshot::wire::Summary summary, bool sweeps_shared) {
+  if (summary.epoch() < part_->epoch || summary.epoch() <= summary_.epoch())
+    throw Error("its worker gave a senseless part of a snapshot");
+  if (summary.epoch() > part_->epoch) begin(summary.epoch());
+  summary_ = std::move(summary);
+  spdlog::debug("a part of a snapshot: heap_bytes={} written_bytes={} paused_s={:.4f} aside_s={:.3f}",
+                summary_.heap_bytes(), part_->file.bytes, summary_.paused_seconds(),
+                summary_.aside_seconds());
+  part_->sweeps_shared = sweeps_shared;
+  part_->own = describe_part();
+  if (part_->state != State::kSeeking) conclude();
+}
+
+wire::Gathered PartShelf::describe_part() const {
   wire::Gathered own;
-  own.set_epoch(epoch_);
+  own.set_epoch(part_->epoch);
   own.set_obstacle(summary_.obstacle());
   // A full node is over its limit now and then. What it wrote at such a time would fit nowhere.
   const uint64_t job_bytes = spec_.limits().memory_bytes() == 0 ? UINT64_MAX : spec_.limits().memory_bytes();
   if (summary_.heap_bytes() >= std::min<uint64_t>(context_.settings.memory_limit_bytes, job_bytes))
     own.set_obstacle(fmt::format("{} was past its limit of memory", context_.settings.name));
-  spdlog::debug("a part of a snapshot: heap_bytes={} written_bytes={} paused_s={:.4f} aside_s={:.3f}",
-                summary_.heap_bytes(), size_bytes_, summary_.paused_seconds(), summary_.aside_seconds());
-  const double aside_seconds =
-      summary_.aside_seconds() + seconds(kStoringPerByte * static_cast<int64_t>(size_bytes_));
-  own.set_cost_seconds(summary_.paused_seconds() +
-                       aside_seconds / static_cast<double>(context_.settings.evaluators));
-  store::SnapshotPart& part = *own.add_parts();
-  part.set_writer(context_.transport.self().bytes());
-  part.set_heap_bytes(summary_.heap_bytes());
-  if (!std::ranges::all_of(summary_.bases(), [&](uint32_t epoch) { return shared_->files.contains(epoch); }))
-    own.set_obstacle(kLostFile);
-  if (own.obstacle().empty() && (draft_ || !summary_.bases().empty())) {
-    open_file();
-    return finish_file(std::move(own), cut);
+  Duration storing = kStoringPerByte * static_cast<int64_t>(part_->file.bytes);
+  for (const uint32_t epoch : summary_.bases()) {
+    if (const auto base = files_.find(epoch); base != files_.end())
+      storing += kCheckingPerByte * static_cast<int64_t>(base->second.bytes / kTurnsToCheckAll);
   }
-  if (own.obstacle().empty() && bytes_.size() < size_bytes_)
-    own.set_obstacle(fmt::format("it is too large for the replicas, and {} has no --snapshots folder",
-                                 context_.settings.name));
-  part.set_hash(store::bytes_of(Hash::of(bytes_)));
-  part.set_bytes(std::move(bytes_));
-  shared_->stored = std::move(own);
-  begin(epoch_);
+  own.set_cost_seconds(summary_.paused_seconds() + (summary_.aside_seconds() + seconds(storing)) /
+                                                       static_cast<double>(context_.settings.evaluators));
+  store::SnapshotPart& record = *own.add_parts();
+  record.set_writer(context_.transport.self().bytes());
+  record.set_heap_bytes(summary_.heap_bytes());
+  return own;
 }
 
-wire::KeptFiles PartShelf::own_kept_files(const wire::Cut& cut) {
-  std::set<uint32_t> epochs(summary_.bases().begin(), summary_.bases().end());
-  for (const auto& [epoch, file] : shared_->files) {
-    if (epoch < cut.epoch() && std::ranges::count(cut.kept_epochs(), epoch) == 0) continue;
+void PartShelf::conclude() {
+  Part& part = *part_;
+  wire::Gathered& own = part.own.value();
+  if (!own.obstacle().empty()) return fail(own.obstacle());
+  if (!std::ranges::all_of(summary_.bases(), [&](uint32_t epoch) { return files_.contains(epoch); })) {
+    build_on_none_up_to(part.epoch);
+    return fail(kLostFile);
+  }
+  if (part.state == State::kHolding && !summary_.bases().empty()) return seek();
+  if (part.state == State::kSending) {
+    part.state = State::kSpreading;
+    wire::PartRequest request = request_about(file_of(part.epoch));
+    part.failure.empty() ? request.set_finish(true) : request.set_give_up(true);
+    return call(part.file.keeper, std::move(request), std::bind_front(&PartShelf::on_finished, this));
+  }
+  if (part.held.size() < part.file.bytes || !summary_.bases().empty()) {
+    build_on_none_up_to(part.epoch);
+    return fail(fmt::format("no disk can take the part of {}: {}", context_.settings.name, part.refusal));
+  }
+  own.mutable_parts(0)->set_hash(store::bytes_of(Hash::of(part.held)));
+  own.mutable_parts(0)->set_bytes(std::exchange(part.held, {}));
+  part.state = State::kStored;
+}
+
+void PartShelf::fail(std::string obstacle) {
+  if (part_->state == State::kSending) give_up(context_.partners, part_->file.keeper, file_of(part_->epoch));
+  part_->own.value().set_obstacle(std::move(obstacle));
+  part_->held = std::string();
+  part_->state = State::kStored;
+}
+
+void PartShelf::on_finished(const wire::PartReply& reply) {
+  Part& part = *part_;
+  if (part.failure.empty()) part.failure = reply.obstacle();
+  if (part.failure.empty() && reply.hash().size() != sizeof(Hash)) part.failure = "its keeper gave no hash";
+  if (!part.failure.empty()) {
+    Rest& rest = rests_[{part.file.keeper, part.file.mark}];
+    rest.epochs = std::min(2 * rest.epochs, kLongestRestEpochs);
+    rest.until_epoch = part.epoch + rest.epochs;
+    rest.reason = part.failure;
+    part.own.value().set_is_worth_repeating(true);
+    return fail(part.failure);
+  }
+  part.file.hash = Hash::from_bytes(reply.hash());
+  part.file.bases.assign(summary_.bases().begin(), summary_.bases().end());
+  files_[part.epoch] = part.file;
+  spread();
+}
+
+// So are the bases again, in case one has been damaged or a partner has gone.
+void PartShelf::spread() {
+  Part& part = *part_;
+  const wire::KeptFiles own_kept = own_kept_files();
+  wire::Gathered& own = part.own.value();
+  std::vector<std::pair<uint32_t, store::SnapshotPart*>> records{{part.epoch, own.mutable_parts(0)}};
+  for (const uint32_t epoch : part.file.bases) records.emplace_back(epoch, own.mutable_parts(0)->add_bases());
+  part.unspread_files = records.size();
+  ++turn_;
+  for (std::set<net::Peer> keepers; const auto& [epoch, record] : records) {
+    const File& file = files_.at(epoch);
+    record->set_file(file_of(epoch).name);
+    record->set_hash(store::bytes_of(file.hash));
+    if (context_.vault.is_shared() && !file.is_shared) {
+      own.set_detour(detour_);
+      if (part.file.is_shared) build_on_none_up_to(part.epoch);
+    }
+    wire::PartRequest request = request_about(file_of(epoch), file.hash);
+    request.set_spread(turn_);
+    if (keepers.insert(file.keeper).second) {
+      *request.add_kept() = cut_.kept();
+      *request.add_kept() = own_kept;
+      request.set_sweeps_shared(part.sweeps_shared);
+    }
+    call(file.keeper, std::move(request), std::bind_front(&PartShelf::on_spread, this, record));
+  }
+}
+
+void PartShelf::on_spread(store::SnapshotPart* file, const wire::PartReply& reply) {
+  wire::Gathered& own = part_->own.value();
+  *file->mutable_keepers() = reply.keepers();
+  *file->mutable_marks() = reply.marks();
+  if (!reply.obstacle().empty()) {
+    build_on_none_up_to(part_->epoch);
+    own.set_obstacle(reply.is_lacking() ? kLostFile : reply.obstacle());
+    own.set_is_worth_repeating(true);
+    if (reply.is_lacking() && file != &own.parts(0)) own.set_has_lost_base(true);
+  }
+  if (--part_->unspread_files == 0) part_->state = State::kStored;
+}
+
+wire::KeptFiles PartShelf::own_kept_files() {
+  std::set<uint32_t> epochs;
+  for (const auto& [epoch, file] : files_) {
+    if (epoch < std::min(cut_.epoch(), part_->epoch) && std::ranges::count(cut_.kept_epochs(), epoch) == 0)
+      continue;
     epochs.insert(epoch);
     epochs.insert(file.bases.begin(), file.bases.end());
   }
-  std::erase_if(shared_->files, [&](const auto& file) { return !epochs.contains(file.first); });
+  std::erase_if(files_, [&](const auto& file) { return !epochs.contains(file.first); });
   wire::KeptFiles kept;
-  for (const uint32_t epoch : epochs) kept.add_prefixes(file_name(epoch));
-  kept.set_first_new(cut.kept().first_new());
+  for (const uint32_t epoch : epochs) kept.add_prefixes(file_of(epoch).name);
+  kept.set_first_new(cut_.kept().first_new());
   kept.set_suffix(file_suffix());
   return kept;
 }
 
-// The bases are spread again, in case a partner has gone.
-void PartShelf::finish_file(wire::Gathered own, const wire::Cut& cut) {
-  const Hash job = Hash::from_bytes(spec_.job());
-  const std::vector kept{cut.kept(), own_kept_files(cut)};
-  if (!context_.vault.is_shared()) remove_unkept(context_.vault, job, kept.back());
-  store::SnapshotPart& part = *own.mutable_parts(0);
-  part.set_file(file_name(epoch_));
-  for (const uint32_t epoch : summary_.bases()) {
-    store::SnapshotPart& base = *part.add_bases();
-    base.set_file(file_name(epoch));
-    base.set_hash(store::bytes_of(shared_->files.at(epoch).hash));
-  }
-
-  const auto storing = std::make_shared<Storing>(shared_, std::move(own), 1 + summary_.bases().size());
-  const std::vector bases(summary_.bases().begin(), summary_.bases().end());
-  context_.vault.finish(std::exchange(draft_, nullptr), [=, &partners = context_.partners](
-                                                            const Hash& hash, const std::string& obstacle) {
-    storing->shared->files[storing->own.epoch()] = {hash, bases};
-    storing->own.set_obstacle(obstacle);
-    store::SnapshotPart& newest = *storing->own.mutable_parts(0);
-    newest.set_hash(store::bytes_of(hash));
-    const auto spread = [&](store::SnapshotPart& file) {
-      partners.spread(job, file.file(), kept, std::bind_front(&Storing::on_spread, storing, &file));
-    };
-    spread(newest);
-    std::ranges::for_each(*newest.mutable_bases(), spread);
-  });
-}
-
 std::optional<wire::Gathered> PartShelf::take_part(uint32_t epoch) {
-  return shared_->stored && shared_->stored->epoch() == epoch ? std::exchange(shared_->stored, std::nullopt)
-                                                              : std::nullopt;
+  if (part_->epoch != epoch || part_->state != State::kStored) return std::nullopt;
+  return std::exchange(part_->own, std::nullopt);
 }
 
 }  // namespace lazuli::node

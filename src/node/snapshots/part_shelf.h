@@ -1,7 +1,11 @@
 // One node's parts of one run's snapshots: it stores each that its worker writes. On the loop's thread.
+//
+//     holding --> seeking a keeper --> sending --> spreading --> stored
+//        |               '--> homeless, if none takes it ----------^
+//        '-- a small part goes to the replicas, as may that one ---'
 #pragma once
 
-#include <functional>
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -13,62 +17,104 @@
 
 namespace lazuli::node {
 
+// Of the parts that go to the replicas: the root's, and all others together.
+inline constexpr size_t kMostInlineBytes = size_t{8} << 20;
+
 class PartShelf {
  public:
-  PartShelf(const Context& context, RunId run, const wire::Spec& spec)
-      : context_(context), run_(run), spec_(spec) {}
+  // `cut` is always the latest that the node has heard of.
+  PartShelf(const Context& context, RunId run, const wire::Spec& spec, const wire::Cut& cut)
+      : context_(context), run_(run), spec_(spec), cut_(cut) {}
   PartShelf(const PartShelf&) = delete;
   PartShelf& operator=(const PartShelf&) = delete;
   ~PartShelf() { begin(0); }
 
   // A part of up to `inline_bytes` stays in memory. Both throw Error if no honest worker would say it.
   void on_piece(snapshot::wire::Piece& piece, size_t inline_bytes);
-  void on_summary(snapshot::wire::Summary summary, const wire::Cut& cut);
+  void on_summary(snapshot::wire::Summary summary, bool sweeps_shared);
   // How many pieces it has dealt with since the last call.
-  size_t take_credit() { return std::exchange(shared_->credit, 0); }
+  size_t take_credit() { return std::exchange(*credit_, 0); }
   // Once that epoch's part is stored, or has failed. It gives each once.
   std::optional<wire::Gathered> take_part(uint32_t epoch);
-  // Whether that epoch's part is in files that are all still there.
+  // Whether that epoch's part is in files that are all still sound.
   [[nodiscard]] bool can_build_on(uint32_t epoch) const {
-    return epoch > shared_->broken_epoch && shared_->files.contains(epoch);
+    return epoch > last_unfit_ && files_.contains(epoch);
   }
+  void build_on_none_up_to(uint32_t epoch) { last_unfit_ = std::max(last_unfit_, epoch); }
   // Of the last part.
   [[nodiscard]] const snapshot::wire::Summary& summary() const { return summary_; }
 
  private:
-  struct Storing;
+  enum class State : uint8_t { kHolding, kSeeking, kHomeless, kSending, kSpreading, kStored };
+
   struct File {
+    net::Peer keeper;
+    uint64_t mark = 0;
+    bool is_shared = false;
     Hash hash;
+    size_t bytes = 0;
     std::vector<uint32_t> bases;
   };
 
-  // The vault may answer after the run has ended.
-  struct Shared {
-    size_t credit = 0;
-    std::optional<wire::Gathered> stored;
-    std::map<uint32_t, File> files;  // By epoch.
-    uint32_t broken_epoch = 0;       // The last that has missed one of its files.
+  struct Place {
+    net::Peer node;
+    bool must_be_shared = false;
+    bool may_have_failed = false;
+  };
+
+  // Answers about it count only while it is the latest.
+  struct Part {
+    uint32_t epoch = 0;
+    State state = State::kHolding;
+    File file;
+    std::string held;
+    size_t uncredited_pieces = 0;
+    std::deque<Place> places;  // That have yet to refuse it.
+    std::string refusal;       // The first of those that have.
+    std::string failure;       // Of the one that took it.
+    bool sweeps_shared = false;
+    size_t unspread_files = 0;
+    std::optional<wire::Gathered> own;  // Once the summary has come.
+  };
+
+  // Of a folder that has failed halfway through a file. It doubles each time.
+  struct Rest {
+    uint32_t epochs = 2;
+    uint32_t until_epoch = 0;
+    std::string reason;
   };
 
   // Gives up any earlier part.
   void begin(uint32_t epoch);
-  void open_file();
-  void finish_file(wire::Gathered own, const wire::Cut& cut);
+  void call(const net::Peer& node, wire::PartRequest request, Partners::OnReply done);
+  void seek();
+  void ask_next_place();
+  void on_opened(const wire::PartReply& reply);
+  void send(std::string bytes, size_t credit);
+  [[nodiscard]] wire::Gathered describe_part() const;
+  // Once it has the summary, and is not seeking.
+  void conclude();
+  void on_finished(const wire::PartReply& reply);
+  void spread();
+  void on_spread(store::SnapshotPart* file, const wire::PartReply& reply);
+  void fail(std::string obstacle);
   // Those of this node that the root's snapshots name. It forgets the others.
-  wire::KeptFiles own_kept_files(const wire::Cut& cut);
+  wire::KeptFiles own_kept_files();
   [[nodiscard]] std::string file_suffix() const;
-  [[nodiscard]] std::string file_name(uint32_t epoch) const;
+  [[nodiscard]] Vault::File file_of(uint32_t epoch) const;
 
   const Context& context_;
   RunId run_;
   const wire::Spec& spec_;
-  std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
-
-  uint32_t epoch_ = 0;
-  size_t size_bytes_ = 0;
-  std::string bytes_;
-  std::shared_ptr<Vault::Draft> draft_;
+  const wire::Cut& cut_;
+  std::shared_ptr<size_t> credit_ = std::make_shared<size_t>();  // It may grow after the run has ended.
+  std::shared_ptr<Part> part_ = std::make_shared<Part>();
   snapshot::wire::Summary summary_;
+  std::map<uint32_t, File> files_;  // By epoch.
+  uint32_t last_unfit_ = 0;
+  uint32_t turn_ = 0;                                     // See check_portion().
+  std::map<std::pair<net::Peer, uint64_t>, Rest> rests_;  // By keeper and mark.
+  std::string detour_;  // Why the last file that missed this node's shared folder did so.
 };
 
 }  // namespace lazuli::node

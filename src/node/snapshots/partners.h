@@ -1,20 +1,12 @@
-// Copies of large parts on other nodes' disks, for a cluster with no shared folder. Protocol logic, on the
-// loop's thread. It belongs to no run, since the files outlive those.
+// Asks any node's Keeper about the files of parts, and knows whom to ask. Protocol logic, on the loop's
+// thread. It belongs to no run, since the files outlive those.
 //
-// Note [Partners]
-// A part's *keepers* are its writer and a few partners on other machines. There is one way to move a file: a
-// node *pulls* it from another into its own vault, still encrypted. The writer asks its partners to do that,
-// and a host does it to restore a part that it lacks. A keeper that has been started again is another peer,
-// so a host asks every node in the end.
+// Every call ends: a keeper answers even if its disk hangs, and the loss of its link is an answer too.
 #pragma once
 
 #include <deque>
 #include <functional>
 #include <map>
-#include <memory>
-#include <string>
-#include <tuple>
-#include <vector>
 
 #include "net/transport.h"
 #include "node/node.pb.h"
@@ -23,59 +15,45 @@
 
 namespace lazuli::node {
 
-void remove_unkept(Vault& vault, const Hash& job, const wire::KeptFiles& kept);
+wire::PartRequest request_about(const Vault::File& file, const Hash& hash = {});
 
 class Partners {
  public:
-  static constexpr const char* kNoKeeper = "one of its parts is on the disk of no node that is here";
+  using OnReply = std::function<void(wire::PartReply)>;
+  // It throws Error on a malformed request.
+  using Serve = std::function<void(const net::Peer& from, wire::PartRequest, OnReply)>;
 
-  // The other node, and the file's job and name.
-  using Key = std::tuple<net::Peer, Hash, std::string>;
-  using Done = std::function<void(bool is_whole)>;
-  // There is nothing if the file has gone, and no keeper if the vault is shared.
-  using Spread = std::function<void(const std::optional<std::vector<net::Peer>>& keepers)>;
+  struct Choice {
+    size_t wanted = 0;                 // Copies, beside this node's.
+    std::deque<net::Peer> candidates;  // The best first.
+  };
 
-  Partners(net::Transport& transport, const store::NodeLink& store, Vault& vault)
-      : transport_(transport), store_(store), vault_(vault) {}
+  Partners(net::Transport& transport, const store::NodeLink& store, Serve serve)
+      : transport_(transport), store_(store), serve_(std::move(serve)) {}
 
-  // For a file that this node has finished. Another stands in for each partner that fails, while there is
-  // one.
-  void spread(const Hash& job, const std::string& name, std::vector<wire::KeptFiles> kept, Spread done);
-  // Other nodes, the likeliest first.
-  [[nodiscard]] std::deque<net::Peer> likely_keepers(const store::SnapshotPart& file) const;
-  void pull(const Key& key, Done done);
+  // The node may be this one, which may answer from inside the call.
+  void call(const net::Peer& node, wire::PartRequest request, OnReply done);
+
+  // For this node's files.
+  [[nodiscard]] Choice choose() const;
+  // This node and then all others, the likeliest first. One that has been started again is another peer.
+  [[nodiscard]] std::deque<net::Peer> likely_keepers(const std::vector<net::Peer>& last_known) const;
 
   // Throws Error on a malformed one.
   void on_message(const net::Peer& from, wire::PartMessage message);
   void on_peer_lost(const net::Peer& peer);
 
  private:
-  struct Spreading;
-
-  struct Pull {
+  struct Call {
     net::Watch watch;
-    std::shared_ptr<Vault::Draft> draft;
-    Done done;
-    uint64_t asked_bytes = 0;
-    uint64_t got_bytes = 0;
+    OnReply done;
   };
-  struct Plea {
-    net::Watch watch;
-    Done done;
-  };
-
-  void ask_next_partner(const std::shared_ptr<Spreading>& spreading);
-  void keep(const Key& key);
-  void ask_for_range(const Key& key, Pull& pull);
-  void on_range(const Key& key, wire::FileRange range);
-  void give_up(const Key& key);
-  void send(const Key& key, wire::PartMessage message);
 
   net::Transport& transport_;
   const store::NodeLink& store_;
-  Vault& vault_;
-  std::map<Key, Pull> pulls_;
-  std::map<Key, Plea> pleas_;
+  Serve serve_;
+  std::map<std::pair<net::Peer, uint64_t>, Call> calls_;
+  uint64_t last_call_ = 0;
 };
 
 }  // namespace lazuli::node

@@ -1,9 +1,14 @@
-// The folder for large parts, which all of a cluster's machines share, or else is the node's own. Others may
+// A folder for large parts, which all of a cluster's machines share, or else is one machine's own. Others may
 // read and write there, so every piece is encrypted and authenticated, under a key that is good for one file
 // of one job.
 //
-// The calls are the loop's. A thread of its own does the work, in order, since a shared disk may stall. Each
-// `done` is called from a later poll().
+// The calls are the loop's, and are done in order. Each `done` is called from a later poll(), also if there
+// is no folder or its disk hangs.
+//
+// Note [Marks]
+// A missing file may have gone for good, or its folder may only be unmounted, or be another one of that name.
+// So a folder gets a random *mark* before its first file, and a file's record has the marks of all that took
+// it. Only a folder that has one of those can show that a copy is lost.
 #pragma once
 
 #include <filesystem>
@@ -14,6 +19,8 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "node/snapshots/disk_queue.h"
+#include "node/snapshots/part_file.h"
 
 namespace lazuli::node {
 
@@ -23,69 +30,78 @@ class Vault {
     std::filesystem::path folder;  // Empty for none.
     Hash key;                      // A secret of the cluster.
     bool is_shared = true;
-    bool has_thread = true;  // Otherwise each call does its work itself.
+    bool has_thread = true;               // Otherwise each call does its work itself.
+    bool takes_files = true;              // Otherwise it only gives and removes those that it has.
+    Hash cluster;                         // It outlasts the key.
+    uint64_t machine = 0;                 // It goes into the marks, in case the folder was copied to several.
+    std::filesystem::path former_folder;  // Where earlier releases have left files, if anywhere.
+  };
+
+  struct File {
+    Hash job;
+    std::string name;
+
+    auto operator<=>(const File&) const = default;
   };
 
   // A file that is being written. It must be finished or given up.
-  class Draft;
-  // `obstacle` is empty if all went well.
-  using Finished = std::function<void(const Hash& hash, const std::string& obstacle)>;
-  // How far a file has been read.
-  struct Bookmark {
-    int64_t offset = 0;
-    uint64_t pieces = 0;
+  struct Draft;
+  struct Written {
+    std::string obstacle;  // Empty if all has gone well so far.
     Hash hash;
+    uint64_t mark = 0;
   };
-  struct Portion {
-    std::vector<std::string> pieces;
-    std::optional<Bookmark> next;  // Unless the file has ended, or failed.
+  using OnWritten = std::function<void(const Written&)>;
+
+  struct Read {
+    Portion portion;
     std::string obstacle;
-    bool is_damaged = false;  // Otherwise the obstacle may pass, as when the folder is not mounted.
+    bool is_lacking = false;      // It has no sound copy. Otherwise the obstacle may pass.
+    std::vector<uint64_t> marks;  // The folder's, once the file has ended or is lacking.
   };
-  // `file_bytes` is 0 if it cannot be read.
-  using Range = std::function<void(std::string bytes, uint64_t file_bytes)>;
+  using OnRead = std::function<void(Read)>;
 
-  // `wake` makes the loop call poll(). It is called from any thread.
-  Vault(const Options& options, std::function<void()> wake);
-  Vault(const Vault&) = delete;
-  Vault& operator=(const Vault&) = delete;
-  ~Vault();
+  // `wake` makes the loop call poll(). It is called from any thread. Throws Error if it gets no thread.
+  Vault(Options options, std::function<void()> wake);
 
-  [[nodiscard]] bool exists() const { return !folder_.empty(); }
-  [[nodiscard]] bool is_shared() const { return exists() && is_shared_; }
+  [[nodiscard]] bool exists() const { return !options_.folder.empty(); }
+  [[nodiscard]] bool is_shared() const { return exists() && options_.is_shared; }
   [[nodiscard]] std::string key_name() const;  // It tells keys apart, and is no secret.
 
-  std::shared_ptr<Draft> begin(const Hash& job, const std::string& name);
-  void append(const std::shared_ptr<Draft>& draft, std::string piece, std::function<void()> done);
+  // A copy replaces any file of its name, once it is finished.
+  std::shared_ptr<Draft> begin(const File& file, bool is_copy, OnWritten done);
+  void append(const std::shared_ptr<Draft>& draft, std::string piece, OnWritten done);
   // The file then survives a loss of power.
-  void finish(const std::shared_ptr<Draft>& draft, Finished done);
+  void finish(const std::shared_ptr<Draft>& draft, OnWritten done);
   void give_up(std::shared_ptr<Draft> draft);
-  void read(const Hash& job, const std::string& name, const Hash& hash, const Bookmark& from,
-            std::function<void(Portion)> done);
 
-  // These two move a file between vaults as it is. A copy replaces any file of its name, once it is finished.
-  std::shared_ptr<Draft> begin_copy(const Hash& job, const std::string& name);
-  void read_range(const Hash& job, const std::string& name, uint64_t offset, size_t most_bytes, Range done);
+  void read(const File& file, const Hash& hash, const Bookmark& from, OnRead done);
+  // Like reading to the end, but it gives no piece, and trusts most of them: see check_portion().
+  void check(const File& file, const Hash& hash, uint32_t turn, OnRead done);
 
   void remove_if(const Hash& job, std::function<bool(const std::string& name)> is_old);
   void remove_all(const Hash& job);
   void list_jobs(std::function<void(std::vector<Hash>)> done);
 
-  void poll();
+  void poll(Time now) { queue_.poll(now); }
+  [[nodiscard]] Time next_poll(Time now) const { return queue_.next_poll(now); }
+
+  // These two are for simulations, which have no thread.
+  void set_hung(bool is_hung) { queue_.set_hung(is_hung); }
+  void set_longest_file(uint64_t bytes) { longest_file_bytes_ = bytes; }
 
  private:
-  struct Queue;
-  using Step = std::function<std::function<void()>()>;  // It gives what the loop is to do next, if anything.
+  void write(const std::shared_ptr<Draft>& draft, std::function<void(Draft&)> work, OnWritten done);
+  void read(const File& file, std::function<Portion(const std::filesystem::path&, const Hash& key)> work,
+            OnRead done);
+  void check_from(const File& file, const Hash& hash, uint32_t turn, const Bookmark& from, OnRead done);
+  [[nodiscard]] Hash key_of(const File& file) const;
+  [[nodiscard]] std::filesystem::path path_of(const File& file) const;
 
-  void run(Step step);
-  [[nodiscard]] Hash key_of(const Hash& job, const std::string& name) const;
-
-  std::filesystem::path folder_;
-  Hash key_;
-  bool is_shared_;
-  bool has_thread_;
-  uint64_t copies_ = 0;
-  std::shared_ptr<Queue> queue_;
+  Options options_;
+  std::vector<std::filesystem::path> cluster_folders_;  // The one in use is the first.
+  uint64_t longest_file_bytes_ = UINT64_MAX;
+  DiskQueue queue_;
 };
 
 }  // namespace lazuli::node

@@ -24,18 +24,18 @@ class VaultTest : public testing::Test {
   void wait_for(const bool& is_done) {
     while (!is_done) {
       woken_.acquire();
-      vault_.poll();
+      vault_.poll({});
     }
   }
 
   Hash write(const Hash& job, const std::string& name, const std::vector<std::string>& pieces) {
-    const auto draft = vault_.begin(job, name);
+    const auto draft = vault_.begin({job, name}, /*is_copy=*/false, {});
     for (const std::string& piece : pieces) vault_.append(draft, piece, {});
     Hash written;
     bool is_done = false;
-    vault_.finish(draft, [&](const Hash& hash, const std::string& obstacle) {
-      written = hash;
-      obstacle_ = obstacle;
+    vault_.finish(draft, [&](const Vault::Written& file) {
+      written = file.hash;
+      obstacle_ = file.obstacle;
       is_done = true;
     });
     wait_for(is_done);
@@ -44,11 +44,12 @@ class VaultTest : public testing::Test {
 
   std::vector<std::string> read(const Hash& job, const std::string& name, const Hash& hash) {
     std::vector<std::string> found;
-    for (std::optional bookmark = Vault::Bookmark(); bookmark;) {
+    for (std::optional bookmark = Bookmark(); bookmark;) {
       bool is_done = false;
-      vault_.read(job, name, hash, *bookmark, [&](Vault::Portion portion) {
+      vault_.read({job, name}, hash, *bookmark, [&](const Vault::Read& read) {
+        const Portion& portion = read.portion;
         found.insert(found.end(), portion.pieces.begin(), portion.pieces.end());
-        obstacle_ = portion.obstacle;
+        obstacle_ = read.obstacle;
         bookmark = portion.next;
         is_done = true;
       });
@@ -58,7 +59,8 @@ class VaultTest : public testing::Test {
   }
 
   [[nodiscard]] fs::path path(const Hash& job, const std::string& name) const {
-    return fs::directory_iterator(folder_)->path() / job.hex() / name;
+    // The other is its mark.
+    return std::ranges::max(fs::directory_iterator(folder_)).path() / job.hex() / name;
   }
 
   const Hash job_ = Hash::of("job");

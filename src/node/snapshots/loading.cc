@@ -1,0 +1,154 @@
+#include "node/snapshots/loading.h"
+
+#include <algorithm>
+
+namespace lazuli::node {
+namespace {
+
+constexpr Duration kPatienceWithRoot = 3s;
+constexpr Duration kPatienceWithWorker = 30s;
+
+}  // namespace
+
+std::vector<store::SnapshotPart> Loading::parts_for(const net::Peer& host) const {
+  const wire::Restore& restore = spec_.restore();
+  std::vector<store::SnapshotPart> parts;
+  for (int index = 0; index < std::min(restore.hosts_size(), restore.parts_size()); ++index) {
+    if (restore.hosts(index) == host.bytes())
+      parts.push_back(source_ != nullptr ? source_->parts(index) : restore.parts(index));
+  }
+  return parts;
+}
+
+bool Loading::is_host() const {
+  return std::ranges::count(spec_.restore().hosts(), context_.transport.self().bytes()) > 0;
+}
+
+void Loading::start_feeder(const std::vector<store::SnapshotPart>& parts) {
+  state_ = State::kAwaitingWorker;
+  root_watch_ = {};
+  waiting_since_ = kNever;
+  try {
+    feeder_.start(Hash::from_bytes(spec_.restore().folder()), parts);
+  } catch (const Error& error) {
+    fail(make_obstacle(wire::Obstacle::DAMAGE, error.what()));
+  }
+}
+
+bool Loading::prepare() {
+  if (!spec_.has_restore()) return true;
+  if (state_ != State::kNew) return state_ > State::kFetching;
+  const std::vector<store::SnapshotPart> parts = parts_for(context_.transport.self());
+  if (source_ != nullptr || std::ranges::all_of(parts, &store::SnapshotPart::has_file)) {
+    start_feeder(parts);
+    return true;
+  }
+  state_ = State::kFetching;
+  root_watch_ = net::Watch(context_.transport, tree_.roster().root());
+  wire::SnapshotMessage message;
+  message.set_wants_parts(true);
+  send_(tree_.roster().root(), std::move(message));
+  return false;
+}
+
+void Loading::begin(Time now) {
+  state_ = State::kFeeding;
+  if (has_failed()) return;
+  for (snapshot::wire::Piece& piece : feeder_.take_pieces()) {
+    snapshot::wire::Order order;
+    *order.mutable_piece() = std::move(piece);
+    order_(std::move(order), now);
+  }
+  if (const std::optional<wire::Obstacle>& obstacle = feeder_.obstacle()) fail(*obstacle);
+  if (!feeder_.is_done()) return;
+
+  state_ = State::kExpanding;
+  const wire::Restore& restore = spec_.restore();
+  snapshot::wire::Order order;
+  order.mutable_begin()->set_key_range(restore.key_ranges() + tree_.place());
+  order.mutable_begin()->set_crowded_share(restore.crowded_share());
+  const int parts = is_host() ? std::min(restore.hosts_size(), restore.parts_size()) : 0;
+  for (int index = 0; index < parts; ++index) {
+    snapshot::wire::Host& host = *order.mutable_begin()->add_hosts();
+    host.set_writer(restore.parts(index).writer());
+    host.set_node(restore.hosts(index));
+  }
+  order_(std::move(order), now);
+}
+
+void Loading::on_message(const net::Peer& from, wire::SnapshotMessage message) {
+  if (message.has_loaded() && !tree_.cut().may_join()) below_[from] = std::move(*message.mutable_loaded());
+  if (message.has_parts() && from == tree_.roster().root() && state_ == State::kFetching)
+    start_feeder({message.parts().parts().begin(), message.parts().parts().end()});
+  if (!message.has_wants_parts() || source_ == nullptr) return;
+  for (store::SnapshotPart& part : parts_for(from)) *message.mutable_parts()->add_parts() = std::move(part);
+  if (message.has_parts()) send_(from, std::move(message));
+}
+
+void Loading::on_notice(const snapshot::wire::Notice& notice) {
+  if (notice.piece_taken()) {
+    feeder_.on_piece_taken();
+    waiting_since_ = kNever;
+  }
+  if (!notice.has_loaded() || state_ != State::kExpanding) return;
+  const snapshot::wire::Loaded& loaded = notice.loaded();
+  state_ = State::kLoaded;
+  if (!loaded.obstacle().empty())
+    fail(make_obstacle(loaded.is_host_unfit() ? wire::Obstacle::UNFIT_HOST : wire::Obstacle::DAMAGE,
+                       loaded.obstacle()));
+}
+
+void Loading::on_peer_lost(const net::Peer& peer) {
+  if (peer == told_parent_) told_parent_.reset();
+  if (peer != tree_.roster().root() || state_ != State::kFetching) return;
+  state_ = State::kNew;
+  has_lost_root_ = true;
+}
+
+void Loading::fail(wire::Obstacle obstacle) {
+  obstacle.set_host(context_.transport.self().bytes());
+  if (!obstacle_) obstacle_ = std::move(obstacle);
+}
+
+// Calls to keepers end by themselves, and the node ends a worker that is stuck once it has started.
+void Loading::watch_time(Time now) {
+  const bool awaits_root = has_lost_root_ && state_ <= State::kFetching;
+  if (!awaits_root && !feeder_.awaits_worker()) return;
+  waiting_since_ = std::min(waiting_since_, now);
+  if (now - waiting_since_ < (awaits_root ? kPatienceWithRoot : kPatienceWithWorker)) return;
+  fail(make_obstacle(wire::Obstacle::UNFIT_HOST,
+                     fmt::format("{} has no answer from {}", context_.settings.name,
+                                 awaits_root ? "the root" : "its worker")));
+}
+
+wire::Loaded Loading::outcome() const {
+  wire::Loaded all;
+  if (obstacle_) *all.mutable_obstacle() = *obstacle_;
+  if (is_host())
+    state_ == State::kLoaded ? all.add_hosts(context_.transport.self().bytes()) : all.set_is_under_way(true);
+  for (const net::Peer& child : tree_.children()) {
+    if (all.has_obstacle()) break;
+    const auto found = below_.find(child);
+    found == below_.end() ? all.set_is_under_way(true) : all.MergeFrom(found->second);
+  }
+  return all;
+}
+
+void Loading::step(Time now) {
+  if (state_ == State::kFeeding) begin(now);
+  if (!spec_.has_restore() || tree_.cut().may_join()) return;
+  watch_time(now);
+  const std::optional<net::Peer>& parent = tree_.parent();
+  if (!parent || tree_.is_orphaned()) return;
+  wire::SnapshotMessage message;
+  wire::Loaded& loaded = *message.mutable_loaded() = outcome();
+  if (loaded.is_under_way()) loaded.clear_hosts();
+  // That is what a parent takes silence for.
+  if (told_.empty() && loaded.is_under_way() && !loaded.has_obstacle()) return;
+  if (told_parent_ == parent && told_ == message.SerializeAsString()) return;
+  told_parent_ = parent;
+  told_ = message.SerializeAsString();
+  send_(*parent, std::move(message));
+}
+
+}  // namespace lazuli::node

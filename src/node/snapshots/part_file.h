@@ -1,0 +1,71 @@
+// The file of a part: a series of encrypted pieces, each after its size in eight bytes. Its hash is made from
+// their tags. All of these wait for the disk, and throw Error.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/descriptor.h"
+#include "base/error.h"
+#include "base/hash.h"
+
+namespace lazuli::node {
+
+// The file is missing or damaged. After any other Error it may be sound all the same.
+class LackingFile : public Error {
+ public:
+  using Error::Error;
+};
+
+// How far a file has been read. It is good for every copy.
+struct Bookmark {
+  int64_t offset = 0;
+  uint64_t pieces = 0;
+  Hash hash;
+};
+
+struct Portion {
+  std::vector<std::string> pieces;
+  std::optional<Bookmark> next;  // Unless the file has ended.
+};
+
+Portion read_portion(const std::filesystem::path& path, const Hash& key, const Hash& hash, Bookmark at);
+
+inline constexpr uint32_t kTurnsToCheckAll = 8;
+// It reads every tag, the first few MiB, and of the other pieces those whose turn it is. It gives none.
+Portion check_portion(const std::filesystem::path& path, const Hash& key, const Hash& hash, Bookmark at,
+                      uint32_t turn);
+
+// Whoever may write in a vault could put a link in place of a cluster's folder or a job's. These follow none,
+// and do not throw.
+Descriptor open_job_folder(const std::filesystem::path& folder);
+void remove_job_folder(const std::filesystem::path& folder);
+
+class PartFileWriter {
+ public:
+  // The file's name has the suffix until it is finished.
+  PartFileWriter(std::filesystem::path path, const Hash& key, const std::string& suffix);
+
+  void append(std::string_view piece);
+  Hash finish();
+  void remove();
+  [[nodiscard]] uint64_t bytes() const { return written_bytes_; }
+
+ private:
+  void require_room() const;
+  void write(std::string_view rest);
+
+  std::filesystem::path path_;
+  std::string name_;
+  Hash key_;
+  Descriptor folder_;
+  Descriptor file_;
+  uint64_t pieces_ = 0;
+  off_t written_bytes_ = 0;
+  off_t flushed_bytes_ = 0;
+  Hash hash_;
+};
+
+}  // namespace lazuli::node

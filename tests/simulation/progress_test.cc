@@ -1,0 +1,333 @@
+// A job keeps its progress, and a restore ends, whatever becomes of one member or one file.
+#include <gmock/gmock.h>
+
+#include "base/file.h"
+#include "simulation/snapshot_site.h"
+
+namespace lazuli::simulation {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+// About a minute on four nodes, each of which has 40 kB that stay for 10 s.
+const Program& rounds() {
+  static const Program kProgram = hoards(3, 8, 5000, 500'000);
+  return kProgram;
+}
+
+// Their data stays for longer than any test.
+const Program& long_sparks() {
+  static const Program kProgram = hoards(1, 16, 5000, 100'000'000);
+  return kProgram;
+}
+
+void expect_no_loss(SnapshotSite& site, Duration patience = 30s) {
+  EXPECT_TRUE(site.await_commits(2, patience));
+  EXPECT_EQ(site.lost_seconds(), 0);
+}
+
+auto without_disk(size_t diskless) {
+  return [=](size_t node, node::Settings& settings) {
+    if (node == diskless) settings.snapshots.vault.folder.clear();
+  };
+}
+
+void flip_bit(const fs::path& file, size_t offset) {
+  std::string bytes = read_file(file);
+  bytes.at(offset) ^= 1;
+  replace_file(file, bytes);
+}
+
+TEST(Restores, AHostThatIsCutOffIsLeftOutAndJoinsLaterAsANewMember) {
+  SnapshotSite site(rounds(), {.is_shared = true});
+  ASSERT_TRUE(site.await_commits(5));
+  site.cut_from_other_nodes(site.beside_root(2));
+  site.kill_root();
+  expect_no_loss(site);
+  site.run_for(10s);
+  site.network().heal();
+  site.finish();
+  EXPECT_EQ(site.status().stats().repairs(), 0);
+  EXPECT_EQ(site.lost_seconds(), 0);
+}
+
+TEST(Restores, ALinkThatBreaksAndIsMendedCostsNoFurtherTry) {
+  SnapshotSite site(rounds(), {.is_shared = true});
+  ASSERT_TRUE(site.await_commits(5));
+  const size_t dead = site.beside_root();
+  site.kill_root();
+  ASSERT_TRUE(site.run_until(
+      [&] { return site.root_job() != nullptr && site.root_job()->spec().has_restore(); }, 30s));
+  const size_t host = site.beside_root(site.beside_root(1) == dead ? 2 : 1);
+  site.network().suspect(site.address(site.beside_root()), site.address(host));
+  site.finish();
+  EXPECT_EQ(later_runs(site.status().stats()), 1);
+}
+
+TEST(Restores, ANodeWithoutADiskAnswersThatItLacksAFile) {
+  SnapshotSite site(long_sparks(), {.nodes = 3, .adjust = without_disk(3)});
+  ASSERT_TRUE(site.await_commits(5));
+  site.kill_all();
+  site.start_node(3);
+  site.start_node(4);
+  site.run_for(2s);
+  for (size_t node = 0; node < 3; ++node) site.start_node(node);
+  expect_no_loss(site);
+}
+
+TEST(Restores, AHostNeedsNoDisk) {
+  for (const Disk disk : {Disk::kSound, Disk::kFull, Disk::kNearlyFull, Disk::kHung}) {
+    SCOPED_TRACE(static_cast<int>(disk));
+    SnapshotSite site(long_sparks(),
+                      {.nodes = 3, .adjust = without_disk(disk == Disk::kSound ? 3 : SIZE_MAX)});
+    ASSERT_TRUE(site.await_commits(5));
+    site.start_node(3);
+    site.set_disk(3, disk);
+    site.run_for(100ms);
+    site.kill_root();
+    expect_no_loss(site);
+  }
+}
+
+TEST(Restores, AnotherCopyIsReadIfAKeepersDiskHangs) {
+  SnapshotSite site(long_sparks(), {});
+  ASSERT_TRUE(site.await_commits(5));
+  site.set_disk(site.beside_root(1), Disk::kHung);
+  site.kill_root();
+  expect_no_loss(site);
+}
+
+TEST(Restores, TimeThatWentOnOneHindranceLeavesTheWaitForKeepersWhole) {
+  SnapshotSite site(long_sparks(), {.nodes = 2});
+  ASSERT_TRUE(site.await_commits(5));
+  site.start_all();
+  site.start_node(2);
+  for (size_t node = 0; node < 2; ++node) site.set_disk(node, Disk::kHung);
+  site.run_for(20s);
+  site.kill_all();
+  site.start_node(2);
+  site.run_for(2s);
+  for (size_t node = 0; node < 2; ++node) site.start_node(node);
+  expect_no_loss(site, 1min);
+}
+
+TEST(Restores, AWaitForTheFolderDoesNotCountAgainstTheTimeLimit) {
+  const Program program = hoards(1, 4, 5000, 250'000);
+  SnapshotSite site(program, {.is_shared = true, .limit_seconds = 20});
+  ASSERT_TRUE(site.await_commits(5));
+  site.kill_all();
+  const fs::path away = site.folder().string() + "-away";
+  fs::rename(site.folder(), away);
+  site.start_all();
+  site.run_for(1min);
+  fs::rename(away, site.folder());
+  site.finish();
+  EXPECT_EQ(site.lost_seconds(), 0);
+}
+
+TEST(Restores, AnotherFolderInThePlaceOfTheJobsShowsNoLoss) {
+  SnapshotSite site(long_sparks(), {.is_shared = true});
+  ASSERT_TRUE(site.await_commits(5));
+  site.kill_all();
+  const fs::path jobs_folder = site.files().front().parent_path();
+  const fs::path away = site.folder().string() + "-away";
+  fs::rename(site.folder(), away);
+  fs::create_directories(jobs_folder);
+  site.start_all();
+  site.run_for(30s);
+  fs::remove_all(site.folder());
+  fs::rename(away, site.folder());
+  expect_no_loss(site, 1min);
+}
+
+// As when the replicas are restored to a time at which the job still ran.
+TEST(Restores, AJobWhoseFilesWereSweptStartsAgainAtOnceAndSaysWhy) {
+  for (const bool is_shared : {false, true}) {
+    SnapshotSite site(rounds(), {.is_shared = is_shared});
+    site.run_for(30s);
+    site.kill_all();
+    for (const fs::path& file : site.files()) fs::remove_all(file.parent_path());
+    site.start_all();
+    EXPECT_TRUE(site.await_commits(1, 4s)) << is_shared;
+    site.finish();
+    EXPECT_THAT(site.status().stats().log(), HasSubstr("started again, because a snapshot was passed over"));
+    EXPECT_THAT(site.status().stats().log(), HasSubstr("No such file"));
+  }
+}
+
+void expect_no_loss_in_drains(SnapshotSite& site) {
+  ASSERT_TRUE(site.await_commits(3));
+  const double lost_seconds = site.lost_seconds();
+  EXPECT_GT(lost_seconds, 0);
+  for (int turn = 0; turn < 2; ++turn) {
+    site.drain(site.beside_root());
+    ASSERT_TRUE(site.await_commits(4));
+    EXPECT_EQ(site.lost_seconds(), lost_seconds);
+  }
+}
+
+TEST(Damage, PutsNoBlameOnLaterSnapshots) {
+  SnapshotSite site(long_sparks(), {.is_shared = true});
+  ASSERT_TRUE(site.await_commits(5));
+  site.kill_all();
+  fs::remove(site.files().back());
+  site.start_all();
+  expect_no_loss_in_drains(site);
+}
+
+TEST(Damage, ARunOnProbationKeepsItsProgressThroughADrain) {
+  SnapshotSite site(long_sparks(), {.nodes = 5, .is_shared = true});
+  ASSERT_TRUE(site.await_commits(5));
+  site.kill_root();
+  for (int trouble = 0; trouble < 2; ++trouble) {
+    ASSERT_TRUE(site.await_commits(1));
+    wire::Control control;
+    control.mutable_abort()->set_reason("as if the snapshot were to blame");
+    const size_t root = site.beside_root();
+    site.node(root)
+        ->node()
+        .jobs()
+        .at(site.root_job()->run_id())
+        ->on_control({}, control, site.network().now());
+    site.network().transport(site.address(root)).wake();
+  }
+  expect_no_loss_in_drains(site);
+}
+
+TEST(Damage, ABaseWithAFlippedBitIsWrittenAgain) {
+  constexpr size_t kBytes = 6'000'000;
+  const Program program = hoards(1, 1, kBytes / 8, 100'000'000);
+  const auto is_base = [](const fs::path& file) { return fs::file_size(file) >= kBytes; };
+  for (const size_t offset : {size_t{1000}, kBytes - 1000}) {
+    SnapshotSite site(program, {.nodes = 1, .is_shared = true});
+    site.run_for(2min);
+    // The first after a restore is whole.
+    site.start_all();
+    ASSERT_TRUE(site.await_commits(3, 5min));
+    const std::vector<fs::path> files = site.files();
+    ASSERT_EQ(std::ranges::count_if(files, is_base), 1);
+    flip_bit(*std::ranges::find_if(files, is_base), offset);
+    ASSERT_TRUE(site.await_commits(node::kTurnsToCheckAll, 5min));
+    site.start_all();
+    expect_no_loss(site, 5min);
+  }
+}
+
+TEST(Damage, APartnersCopyIsReplaced) {
+  SnapshotSite site(long_sparks(), {.nodes = 3});
+  ASSERT_TRUE(site.await_commits(8));
+  const std::string partner = fmt::format("/node{}/", site.beside_root(1));
+  const std::string root = fmt::format("/node{}/", site.beside_root());
+  for (const fs::path& file : site.files()) {
+    std::string copy = file;
+    if (const size_t at = copy.find(root);
+        at != std::string::npos && fs::exists(copy.replace(at, root.size(), partner)))
+      flip_bit(copy, 100);
+  }
+  ASSERT_TRUE(site.await_commits(3));
+  site.kill_root();
+  expect_no_loss(site);
+}
+
+TEST(Cuts, OneDiskThatFailsStopsNoSnapshot) {
+  for (const bool is_shared : {false, true}) {
+    for (const Disk disk : {Disk::kFull, Disk::kNearlyFull, Disk::kHung}) {
+      for (const size_t steps : {0, 1}) {
+        SCOPED_TRACE(
+            fmt::format("shared {}, disk {}, {} from the root", is_shared, static_cast<int>(disk), steps));
+        SnapshotSite site(rounds(), {.is_shared = is_shared});
+        ASSERT_TRUE(site.await_commits(3));
+        site.set_disk(site.beside_root(steps), disk);
+        site.run_for(12s);
+        EXPECT_TRUE(site.await_commits(5, 20s));
+        site.kill_root();
+        expect_no_loss(site);
+      }
+    }
+  }
+}
+
+TEST(Cuts, ANodeWithoutADiskStopsNoSnapshot) {
+  for (size_t diskless = 0; diskless < 3; ++diskless) {
+    SnapshotSite site(long_sparks(), {.nodes = 3, .adjust = without_disk(diskless)});
+    EXPECT_TRUE(site.await_commits(5, 10s)) << diskless;
+    site.kill_root();
+    expect_no_loss(site);
+  }
+}
+
+TEST(Cuts, TheLastSnapshotInASharedFolderThatFailsOutlivesThoseOnTheNodesDisks) {
+  const auto with_own_disk = [](size_t /*node*/, node::Settings& settings) {
+    node::Vault::Options& own = settings.snapshots.spare_vault = settings.snapshots.vault;
+    own.folder /= settings.name;
+    own.is_shared = false;
+  };
+  SnapshotSite site(long_sparks(), {.nodes = 3, .is_shared = true, .adjust = with_own_disk});
+  ASSERT_TRUE(site.await_commits(5));
+  const Duration shared = site.root_job()->director().saved_work();
+  for (size_t node = 0; node < 3; ++node) site.set_disk(node, Disk::kFull);
+  ASSERT_TRUE(site.await_commits(5));
+  site.kill_root();
+  expect_no_loss(site);
+
+  site.kill_all();
+  site.start_node(3);
+  ASSERT_TRUE(site.run_until([&] { return site.lost_seconds() > 0; }, 30s));
+  EXPECT_EQ(site.root_job()->director().saved_work(), shared);
+}
+
+// The third node hangs below the second in the job's tree.
+class LateNode : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(site_.await_commits(2));
+    parent_ = site_.beside_root(1);
+    site_.start_node(kLate);
+    ASSERT_TRUE(site_.await_commits(8));
+  }
+
+  static constexpr size_t kLate = 2;
+  SnapshotSite site_{long_sparks(), {.nodes = 2}};
+  size_t parent_ = 0;
+};
+
+TEST_F(LateNode, BuildsOnNoSnapshotThatWasCommittedWithoutIt) {
+  site_.run_for(2min);
+  site_.network().cut(site_.address(parent_), site_.address(kLate));
+  site_.run_for(3s);
+  ASSERT_TRUE(site_.await_commits(1));
+  site_.network().heal();
+  site_.run_for(2s);
+  EXPECT_TRUE(site_.await_commits(3, 1min));
+}
+
+TEST_F(LateNode, HoldsUpNoCutByGoingBackToItsParent) {
+  site_.network().pause(site_.address(parent_));
+  site_.run_for(3s);
+  ASSERT_TRUE(site_.await_commits(1));
+  site_.set_disk(kLate, Disk::kHung);
+  ASSERT_TRUE(site_.run_until([&] { return site_.root_job()->director().is_cutting(); }, 30s));
+  site_.network().resume(site_.address(parent_));
+  site_.run_for(2s);
+  site_.set_disk(kLate, Disk::kSound);
+  EXPECT_TRUE(site_.await_commits(2));
+}
+
+TEST(Sweeping, ASharedFolderKeepsFewFilesThoughTheRootHasNone) {
+  const auto only_late_ones_share = [](size_t node, node::Settings& settings) {
+    settings.snapshots.vault.is_shared = node > 0;
+  };
+  SnapshotSite site(long_sparks(), {.nodes = 1, .adjust = only_late_ones_share});
+  ASSERT_TRUE(site.await_commits(1));
+  site.start_node(1);
+  ASSERT_TRUE(site.await_commits(60, 5min));
+  const auto is_shared = [](const fs::path& file) {
+    return file.string().find("/node1/") != std::string::npos;
+  };
+  // Each of two writers has three snapshots, and a few bases.
+  EXPECT_LE(std::ranges::count_if(site.files(), is_shared), 12);
+}
+
+}  // namespace
+}  // namespace lazuli::simulation
