@@ -1,10 +1,14 @@
 #include "memo/service.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <bit>
 #include <cstring>
 #include <queue>
 #include <utility>
+
+#include "memo/audit.h"
 
 namespace lazuli::memo {
 namespace {
@@ -79,17 +83,30 @@ Value Service::find(Value name, Value key) {
   MemoTable& table = *known.table;
   const Digest digest = is_word(key) ? whose.key_for(word_in(key))
                                      : whose.key_for(key.bytes().substr(sizeof(uint64_t), used_bytes(key)));
-  const WriteOnceTable::Found entry = table.entries.find(digest);
+  const WriteOnceTable::Found entry = table.entries.find(digest, desks_[heap::this_evaluator()].is_needed);
   if (entry.is_news && table.is_shared) ++table.outboxes[heap::this_evaluator()].news_read;
-  if (!entry.value.empty()) return found(heap_, value_of(entry.value));
+  if (!entry.value.empty() && !(kAudit && should_audit(digest, entry.is_news)))
+    return found(heap_, value_of(entry.value));
   const Value ticket = heap_.allocate_small(kTicket, /*is_lasting=*/false);
   std::ranges::copy(std::array{number, digest.low, digest.high}, ticket.object() + 1);
   return ticket;
 }
 
+// Each entry that is evaluated again looks up others, so their number must be bounded.
+bool Service::should_audit(Digest key, bool is_news) {
+  constexpr uint64_t kHitsPerAudit = 4;
+  Desk& desk = desks_[heap::this_evaluator()];
+  if (++desk.hits % kHitsPerAudit != 0 || (!is_news && desk.audits >= desk.made / 2)) return false;
+  ++desk.audits;
+  desk.audited = key;
+  return true;
+}
+
 Value Service::begin(Value ticket, Value thunk) {
   MemoTable* const table = table_numbered(ticket.raw(0));
-  if (table == nullptr) return found(heap_, thunk);
+  if (table == nullptr ||
+      (kAudit && std::exchange(desks_[heap::this_evaluator()].audited, {}) == key_in(ticket)))
+    return found(heap_, thunk);
   WriteOnceTable::Place place(table->entries, key_in(ticket));
   if (!place.value().empty()) return found(heap_, value_of(place.value()));
   if (OpenEntry* const first = entry_at(place)) {
@@ -111,7 +128,12 @@ void Service::store(Value ticket, Value value) {
   {
     WriteOnceTable::Place place(table->entries, key_in(ticket));
     OpenEntry* const entry = entry_at(place);
-    place.set_value(bytes);
+    if (kAudit) {
+      for (const std::string_view known : {place.value(), owned(key_in(ticket))})
+        if (!known.empty() && known != bytes) fail_audit();
+    }
+    using enum WriteOnceTable::Source;
+    place.set_value(bytes, desks_[heap::this_evaluator()].is_needed ? kNeededWork : kSpeculation);
     if (entry == nullptr) return;
     const bool was_made_here = entry->stage != OpenEntry::Stage::kSetAside;
     open_.end(*entry, bytes);
@@ -161,7 +183,8 @@ Service::TablePointer Service::table_named(Value name) {
   const bool is_new = !tables_.contains(number_in(name.bytes()));
   TablePointer table = add(name.bytes());
   hold(*table, name);
-  if (is_new) {
+  // One that this node made has been dropped. It is shared again if another node asks.
+  if (is_new && maker_in(name.bytes()) != node_) {
     begin_sharing(*table);
     newcomers_.push_back(table);
     has_newcomers_ = true;
@@ -223,6 +246,7 @@ void Service::own(Digest key, std::string_view value) {
   EntryBatch batch;
   batch.add(key, value);
   owned_.file(batch.view(), {});
+  owned_.find(key, /*is_needed=*/true);
 }
 
 OpenEntry* Service::open_entry(uint64_t table, Digest key) {
@@ -299,22 +323,55 @@ bool Service::shed() {
   return budget_.bytes <= goal_bytes;
 }
 
-// The largest table gives way first, but what this node owns may be the only copy.
+void Service::drop_tables() {
+  const std::scoped_lock lock(mutex_);
+  open_.visit(SIZE_MAX / 2, [&](OpenEntry& entry) { open_.end(entry, {}); });
+  for (Desk& desk : desks_) desk.recent = {};
+  young_ = {};
+  newcomers_.clear();
+  owned_.clear();
+  while (!tables_.empty()) {
+    MemoTable& table = *tables_.begin()->second;
+    table.is_shared = false;
+    table.entries.clear();
+    remove(table);
+  }
+  bytes_after_major_ = bytes_after_tidying_ = 0;
+}
+
+// Entries that are not needed give way first, and then those of the largest table. But what this node owns
+// may be the only copy. A table that is left empty goes too, unless it is shared.
 void Service::thin_to(size_t bytes) {
   constexpr size_t kMostHalvings = 8;
   constexpr size_t kOwnedWorth = 4;
-  std::vector<WriteOnceTable*> all{&owned_};
-  for (const auto& [number, table] : tables_) all.push_back(&table->entries);
-  for (WriteOnceTable* table : all) table->tidy();
-  const auto weight = [&](size_t i) { return all[i]->bytes() / (all[i] == &owned_ ? kOwnedWorth : 1); };
-  std::priority_queue<std::pair<size_t, size_t>> largest;
-  for (size_t i = 0; budget_.bytes > bytes && i < all.size(); ++i) largest.emplace(weight(i), i);
-  for (std::vector<size_t> turns(largest.size()); budget_.bytes > bytes && !largest.empty();) {
-    const size_t next = largest.top().second;
-    largest.pop();
-    dropped_ += all[next]->thin();
-    if (++turns[next] < kMostHalvings * all[next]->shard_count() && all[next]->bytes() > 0)
-      largest.emplace(weight(next), next);
+  std::vector<MemoTable*> all{nullptr};
+  for (const auto& [number, table] : tables_) all.push_back(table.get());
+  const auto entries = [&](size_t i) -> WriteOnceTable& { return i == 0 ? owned_ : all[i]->entries; };
+  for (size_t i = 0; i < all.size(); ++i) entries(i).tidy();
+  absl::flat_hash_set<MemoTable*> emptied;
+  const auto is_over = [&] { return budget_.bytes - emptied.size() * sizeof(MemoTable) > bytes; };
+  for (const bool keeps_needed : {true, false}) {
+    if (!is_over()) break;
+    std::priority_queue<std::pair<size_t, size_t>> largest;
+    const auto offer = [&](size_t i) {
+      if (entries(i).bytes() == 0) {
+        if (i > 0 && !all[i]->is_shared) emptied.insert(all[i]);
+      } else if (!keeps_needed || entries(i).may_have_unneeded()) {
+        largest.emplace(entries(i).bytes() / (i == 0 ? kOwnedWorth : 1), i);
+      }
+    };
+    for (size_t i = 0; i < all.size(); ++i) offer(i);
+    for (std::vector<size_t> turns(all.size()); is_over() && !largest.empty();) {
+      const size_t next = largest.top().second;
+      largest.pop();
+      dropped_ += entries(next).thin(keeps_needed);
+      if (++turns[next] < kMostHalvings * entries(next).shard_count()) offer(next);
+    }
+  }
+  if (!emptied.empty()) {
+    for (Desk& desk : desks_) desk.recent = {};
+    std::erase_if(young_, [&](MemoTable* table) { return emptied.contains(table); });
+    for (const MemoTable* table : emptied) remove(*table);
   }
   bytes_after_tidying_ = budget_.bytes;
 }

@@ -47,6 +47,8 @@ class Service : private heap::Roots {
   Value find(Value name, Value key);
   Value begin(Value ticket, Value thunk);
   void store(Value ticket, Value value);
+  // Whether the job demands the task that this evaluator is about to run. At first it does.
+  void set_needed(bool is_needed) { desks_[heap::this_evaluator()].is_needed = is_needed; }
 
   // For the names of new tables: no two of a node's runs start at one time. Not while any task runs.
   void set_origin(std::string node, Time start) {
@@ -63,11 +65,13 @@ class Service : private heap::Roots {
   // The values of expensive entries, of any table, that this node keeps as their keys' owner.
   void own(Digest key, std::string_view value);
   [[nodiscard]] std::string_view owned(Digest key) const { return owned_.find(key).value; }
-  // These four need a pause. The second gives null if there is none. The third drops some entries, and
-  // returns false if too few are left.
+  // These five need a pause. The second gives null if there is none. The third drops some entries, and
+  // returns false if too few are left. The fourth is for a run that would otherwise end for memory, which
+  // `eval` would not: it drops every table, with its marks. Each is made again when it is next used.
   OpenEntries& open_entries() { return open_; }
   OpenEntry* open_entry(uint64_t table, Digest key);
   bool shed();
+  void drop_tables();
   [[nodiscard]] Counts counts() const;
 
   // In a collection: the entries under way that it has not kept so far can no longer be found.
@@ -85,10 +89,15 @@ class Service : private heap::Roots {
   struct alignas(128) Desk {
     std::array<Recent, 8> recent;  // By the table's number, until the next collection.
     uint64_t made = 0;
+    bool is_needed = true;
+    uint64_t hits = 0;  // These three are for kAudit.
+    uint64_t audits = 0;
+    Digest audited;
   };
 
   void sweep(heap::Collector& collector) override;
 
+  bool should_audit(Digest key, bool is_news);
   Recent& recent(uint64_t number);
   // Null if it has gone.
   MemoTable* table_numbered(uint64_t number);

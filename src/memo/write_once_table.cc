@@ -92,7 +92,7 @@ std::span<WriteOnceTable::Shard> WriteOnceTable::shards() {
   return shards == nullptr ? std::span(&first_, 1) : std::span<Shard>(shards->all);
 }
 
-WriteOnceTable::Found WriteOnceTable::find(Digest key) const {
+WriteOnceTable::Found WriteOnceTable::find(Digest key, bool is_needed) const {
   Block* const block = block_for(key);
   if (block == nullptr) return {};
   __builtin_prefetch(first_slot(*block, key) + 3);
@@ -101,9 +101,11 @@ WriteOnceTable::Found WriteOnceTable::find(Digest key) const {
   const uint8_t form = state & kFormMask;
   // Another key may just have taken the slot.
   if (form == kEmpty || slot.key() != key) return {};
+  if (form > kApart) return {.is_marked = form == kMarked};
   const bool is_news = (state & kNews) != 0;
-  if (is_news) slot.state.store(state - kNews, std::memory_order_release);
-  return {slot.value(form), form == kMarked, is_news};
+  if (is_news) slot.state &= ~kNews;
+  if (is_needed && (state & kNeeded) == 0) slot.state |= kNeeded;
+  return {.value = slot.value(form), .is_news = is_news};
 }
 
 WriteOnceTable::Place::Place(WriteOnceTable& table, Digest key) : table_(table), key_(key) {
@@ -134,14 +136,15 @@ void WriteOnceTable::Place::set(uint8_t form, uint64_t word) {
   slot_->state.store(form, std::memory_order_release);
 }
 
-void WriteOnceTable::Place::set_value(std::string_view value, bool is_news) {
+void WriteOnceTable::Place::set_value(std::string_view value, Source source) {
   if (!this->value().empty()) return;
   if (value.size() > UINT32_MAX) return withdraw();
-  const uint8_t news = is_news ? kNews : 0;
+  const uint8_t flags = source == Source::kBatch ? kNews : source == Source::kNeededWork ? kNeeded : 0;
+  if (flags != kNeeded) shard_->may_have_unneeded = true;
   uint64_t word = 0;
-  if (value.size() > sizeof word) return set(kApart | news, table_.put_apart(*shard_, value));
+  if (value.size() > sizeof word) return set(kApart | flags, table_.put_apart(*shard_, value));
   std::memcpy(&word, value.data(), value.size());
-  set(value.size() | news, word);
+  set(value.size() | flags, word);
 }
 
 void WriteOnceTable::Place::set_mark(uint64_t mark) {
@@ -214,6 +217,7 @@ void WriteOnceTable::split() {
     Shard& shard = shards->all[from.key().low % kShards];
     copy_entry(from, shard, make_room(shard, from.key()));
     ++shard.used_slots;
+    shard.may_have_unneeded = first_.may_have_unneeded;
   }
   count(sizeof(Shards));
   has_outgrown_ = true;
@@ -265,21 +269,24 @@ WriteOnceTable::Filed WriteOnceTable::file(std::string_view batch, Time claimed_
       if (marks_ == Marks::kOwn && (change < kValue || place.mark())) continue;
       if (change == kWithdrawal) place.withdraw();
       if (change == kClaim) place.set_mark(claimed_until.time_since_epoch().count());
-      if (change > kValue) place.set_value(value, /*is_news=*/true);
+      if (change > kValue) place.set_value(value, Source::kBatch);
     }
   }
   return filed;
 }
 
-void WriteOnceTable::copy_shard(size_t shard, EntryBatch& batch) {
-  const std::span<Shard> all = shards();
-  if (kShards - shard > all.size()) return;
-  const std::scoped_lock lock(all[shard % all.size()].lock);
-  Block* const block = *all[shard % all.size()].block;
-  if (block == nullptr) return;
-  for (const Slot& slot : block->slots()) {
-    if (const std::string_view value = slot.value(slot.form()); !value.empty()) batch.add(slot.key(), value);
+bool WriteOnceTable::copy(Cursor& cursor, size_t bytes, EntryBatch& batch) {
+  for (const std::span<Shard> all = shards(); cursor.shard < all.size(); cursor = {cursor.shard + 1}) {
+    const std::scoped_lock lock(all[cursor.shard].lock);
+    Block* const block = *all[cursor.shard].block;
+    for (; block != nullptr && cursor.slot < block->capacity; ++cursor.slot) {
+      if (batch.view().size() >= bytes) return true;
+      const Slot& slot = block->slots()[cursor.slot];
+      const std::string_view value = slot.value(slot.form());
+      if (!value.empty() && value.size() <= EntryBatch::kMostBytes) batch.add(slot.key(), value);
+    }
   }
+  return false;
 }
 
 void WriteOnceTable::tidy() {
@@ -290,13 +297,23 @@ void WriteOnceTable::tidy() {
   }
 }
 
-size_t WriteOnceTable::thin() {
+bool WriteOnceTable::may_have_unneeded() { return std::ranges::any_of(shards(), &Shard::may_have_unneeded); }
+
+size_t WriteOnceTable::thin(bool keeps_needed) {
   Shard& shard = shards()[thinnings_++ % shards().size()];
   Block* const old = *shard.block;
-  if (old == nullptr) return 0;
+  if (old == nullptr || (keeps_needed && !shard.may_have_unneeded)) return 0;
+  const auto has_value = [](const Slot& slot) { return slot.form() != kEmpty && slot.form() <= kApart; };
+  const auto may_go = [&](const Slot& slot) {
+    return has_value(slot) && !(keeps_needed && (slot.state & kNeeded) != 0);
+  };
+  const size_t candidates = keeps_needed ? std::ranges::count_if(old->slots(), may_go) : SIZE_MAX;
+  const bool do_all_go = candidates <= shard.used_slots / 2;
+  if (do_all_go) shard.may_have_unneeded = false;
+  if (candidates == 0) return 0;
   const auto stays = [&](const Slot& slot) {
-    return slot.form() == kMarked || (slot.form() != kEmpty && slot.form() != kWithdrawn &&
-                                      scramble(slot.key().low ^ (salt_ + thinnings_)) % 2 == 0);
+    if (!may_go(slot)) return has_value(slot) || slot.form() == kMarked;
+    return !do_all_go && scramble(slot.key().low ^ (salt_ + thinnings_)) % 2 == 0;
   };
   const size_t kept = std::ranges::count_if(old->slots(), stays);
   const std::forward_list<std::string> old_values = std::exchange(shard.values, {});
@@ -317,6 +334,7 @@ void WriteOnceTable::empty(Shard& shard) {
   count(-static_cast<ptrdiff_t>(std::exchange(shard.value_bytes, 0)));
   shard.values.clear();
   shard.used_slots = 0;
+  shard.may_have_unneeded = false;
 }
 
 void WriteOnceTable::clear() {

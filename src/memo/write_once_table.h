@@ -8,6 +8,9 @@
 // graph/memo/entry_exchange.h. Equal keys mean equal values, so it does not matter whose entry comes first.
 // An entry is a hint: it may come late, or never, or be dropped, and whoever misses it computes it again.
 //
+// An entry is *needed* once work that the job demands has made it or found it. The others can be dropped
+// first, so speculation takes no room from that work.
+//
 // An entry that is under way has a *mark*, which is a word. Only clear() drops marks.
 //
 //   absent --mark--> marked --value--> done
@@ -37,6 +40,9 @@ namespace lazuli::memo {
 // Changes to a table, as they travel.
 class EntryBatch {
  public:
+  // No longer value travels, and no longer batch is published.
+  static constexpr size_t kMostBytes = size_t{8} << 20;
+
   // The value is not empty.
   void add(Digest key, std::string_view value);
   void claim(Digest key);
@@ -77,6 +83,7 @@ class WriteOnceTable {
     kClaims,  // Each is the Time at which another node's claim lapses.
     kOwn,     // No batch makes one or replaces one.
   };
+  enum class Source : uint8_t { kSpeculation, kNeededWork, kBatch };
   struct Found {
     std::string_view value;  // Empty if there is none. It lasts until the next pause or collection.
     bool is_marked = false;
@@ -87,6 +94,12 @@ class WriteOnceTable {
     size_t contested = 0;  // Claims, and values that this node had, or had begun.
   };
 
+  // How far copy() has got.
+  struct Cursor {
+    size_t shard = 0;
+    size_t slot = 0;
+  };
+
   // Where a key's entry is or would be, under a lock.
   class Place {
    public:
@@ -95,7 +108,7 @@ class WriteOnceTable {
     [[nodiscard]] std::string_view value() const;
     [[nodiscard]] std::optional<uint64_t> mark() const;
     // These three leave a value as it is.
-    void set_value(std::string_view value, bool is_news = false);
+    void set_value(std::string_view value, Source source);
     void set_mark(uint64_t mark);
     void withdraw();
 
@@ -113,24 +126,34 @@ class WriteOnceTable {
   WriteOnceTable(Budget& budget, Marks marks, uint64_t salt) : budget_(budget), marks_(marks), salt_(salt) {}
   ~WriteOnceTable() { clear(); }
 
-  Found find(Digest key) const;
+  Found find(Digest key, bool is_needed = false) const;
   // Applies an EntryBatch, unless the budget is far overspent. Its claims last until the given time. Throws
   // Error on malformed input.
   Filed file(std::string_view batch, Time claimed_until);
-  // Adds one shard's values to the batch. While there is only one, it is the last.
-  void copy_shard(size_t shard, EntryBatch& batch);
+  // Adds values to the batch until that has so many bytes, and returns whether any may be left. It leaves out
+  // those that are too long to travel.
+  bool copy(Cursor& cursor, size_t bytes, EntryBatch& batch);
   [[nodiscard]] size_t shard_count() const { return shards_ == nullptr ? 1 : kShards; }
   [[nodiscard]] size_t bytes() const { return bytes_; }
 
-  // These three need a pause. The first frees what the table has outgrown. The second drops about half of the
-  // values of the next shard, and returns how many.
+  // These four need a pause. The first frees what the table has outgrown. The second drops about half of the
+  // values of the next shard, as far as it may, and returns how many.
   void tidy();
-  size_t thin();
+  size_t thin(bool keeps_needed = false);
+  bool may_have_unneeded();
   void clear();
 
  private:
   // A slot's state. From 1 to 8 it is the length of a value that is in the slot's word.
-  enum Form : uint8_t { kEmpty = 0, kApart = 9, kMarked, kWithdrawn, kFormMask = 0x0f, kNews = 0x10 };
+  enum Form : uint8_t {
+    kEmpty = 0,
+    kApart = 9,
+    kMarked,
+    kWithdrawn,
+    kFormMask = 0x0f,
+    kNews = 0x10,
+    kNeeded = 0x20
+  };
 
   // All bytes, so that it has no padding.
   struct Slot {
@@ -156,6 +179,7 @@ class WriteOnceTable {
   struct Shard {
     std::atomic<Block*>* block = nullptr;
     SpinLock lock;
+    bool may_have_unneeded = false;
     size_t used_slots = 0;
     size_t value_bytes = 0;
     std::forward_list<std::string> values;  // None grows beyond its first capacity.

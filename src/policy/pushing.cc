@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "policy/eager.h"
 #include "policy/whim.h"
 
 namespace lazuli::policy {
@@ -23,18 +24,18 @@ constexpr int kTimePerStake = 50;
 
 bool is_worth_an_entry(Duration cost, bool is_chosen) {
   if (const std::optional<uint64_t> any = whim()) return *any % 4 != 0;
-  return cost >= (is_chosen ? 1 : 2) * kMakingCost;
+  return kEager || cost >= (is_chosen ? 1 : 2) * kMakingCost;
 }
 
 bool is_claimed_at_once(Duration cost, bool was_so) {
   if (const std::optional<uint64_t> any = whim()) return *any % 4 == 1;
-  return cost >= kIntervalPerReader / (was_so ? 8 : 2);
+  return kEager || cost >= kIntervalPerReader / (was_so ? 8 : 2);
 }
 
 int64_t words_worth(Duration time) {
   constexpr int64_t kLeastWords = 8;
   constexpr int64_t kMostWords = 2048;
-  return std::clamp(time / kWordCost, kLeastWords, kMostWords);
+  return kEager ? kMostWords : std::clamp(time / kWordCost, kLeastWords, kMostWords);
 }
 
 int64_t key_words(Duration cost) { return 16 + words_worth(cost) / 4; }
@@ -54,7 +55,7 @@ Duration claim_life(Duration age) {
 
 Duration time_to_claim(Duration round_trip) {
   if (const std::optional<uint64_t> any = whim()) return round_trip * static_cast<int64_t>(*any % 8);
-  return 4 * round_trip;
+  return kEager ? Duration{} : 4 * round_trip;
 }
 
 double next_delay(double delay, size_t changes, size_t contested) {
@@ -76,6 +77,7 @@ Duration push_interval(const Push& push) {
 
 ReaderAccount weigh_entries(ReaderAccount account, const EntriesRead& reading) {
   if (const std::optional<uint64_t> any = whim()) return {.wants = *any % 16 != 0};
+  if (kEager) return {};
   if (reading.lookups == 0 && reading.saved == Duration{} && account.wants) return account;
   account.gain += reading.saved - kFilingCost * static_cast<int64_t>(reading.received) -
                   kMakingCost * static_cast<int64_t>(reading.lookups) -

@@ -51,6 +51,7 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   if (!std::exchange(self.is_in_batch, false)) now = clock_.read(now);
   const uint64_t created = machine_.sparks().created();
   const uint64_t born_old_bytes = machine_.heap().own_born_old_bytes();
+  machine_.memo().set_needed(Tasks::urgency(task) == Urgency::kDemanded);
   const Outcome outcome = machine_.run_slice(task.id);
   task.born_old_bytes += machine_.heap().own_born_old_bytes() - born_old_bytes;
   if (task.is_root) root_sparks_ += machine_.sparks().created() - created;

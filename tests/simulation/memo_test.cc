@@ -57,6 +57,35 @@ TEST(Memo, ATableThatOutgrowsItsNodeDropsEntries) {
   EXPECT_EQ(trial.stats().restarts(), 0);
 }
 
+Program remembering(const std::string& name, int size) {
+  return Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/Remembering.hs", {name, std::to_string(size)});
+}
+
+store::JobLimits memory_of(size_t bytes) {
+  store::JobLimits limits;
+  limits.set_memory_bytes(bytes);
+  return limits;
+}
+
+TEST(Memo, SparksThatNothingDemandsPushOutNoEntryThatIsNeeded) {
+  for (const char* name : {"own", "shared"}) {
+    const Program program = remembering(name, 15);
+    const Duration alone = Trial(program, 1, 200us, memory_of(6 << 20)).finish();
+    Trial trial(program, 1, 200us, memory_of(6 << 20), 1, 8);
+    ASSERT_TRUE(trial.run_until_answered(trial.network().now() + 2 * alone)) << name;
+    EXPECT_EQ(trial.answer(), program.evaluate());
+    EXPECT_GT(count(trial, "memo_entries_dropped"), 0);
+  }
+}
+
+TEST(Memo, NeitherManyTablesNorEntriesUnderWayFailAJobWhoseHeapFits) {
+  for (const Program& program : {remembering("many", 40'000), remembering("deep", 60'000)}) {
+    Trial trial(program, 1, 200us, memory_of(8 << 20));
+    trial.finish();
+    EXPECT_EQ(trial.answer(), program.evaluate());
+  }
+}
+
 TEST(Memo, ASearchWithMemoisedCostsOutlivesADeath) {
   const Program program = memos("search", 6);
   const Answer answer = program.evaluate();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "memo/audit.h"
 #include "policy/pushing.h"
 
 namespace lazuli::graph {
@@ -36,18 +37,21 @@ const net::Peer& EntryClaims::owner_of(Digest key) const {
 
 ByteWriter& EntryClaims::write(const net::Peer& to, Subject subject, Digest key) {
   ByteWriter& out = letters_[to];
+  if (out.size() > kMostValueBytes && to != tables_.options.self) send(to, out);
   if (out.size() == 0) out.byte(static_cast<uint8_t>(Letter::kClaims));
   out.byte(static_cast<uint8_t>(subject));
   out.raw(key.view());
   return out;
 }
 
+void EntryClaims::send(const net::Peer& to, ByteWriter& letter) {
+  tables_.counters.bytes_sent += letter.size();
+  tables_.host.send(to, std::exchange(letter, {}).take(), net::Priority::kUrgent);
+}
+
 void EntryClaims::send_letters() {
   while (auto own = letters_.extract(tables_.options.self)) read(own.key(), own.mapped().view());
-  for (auto& [to, letter] : std::exchange(letters_, {})) {
-    tables_.counters.bytes_sent += letter.size();
-    tables_.host.send(to, letter.take(), net::Priority::kUrgent);
-  }
+  for (auto& [to, letter] : std::exchange(letters_, {})) send(to, letter);
 }
 
 bool EntryClaims::on_letter(const net::Peer& from, std::string_view letter) {
@@ -164,6 +168,9 @@ void EntryClaims::give_way(const Answer& answer, Time now) {
   memo::OpenEntry* const entry = service_.open_entry(answer.table, answer.key);
   if (entry == nullptr || entry->stage != Stage::kClaimed) return;
   if (answer.value.empty() && entry->waits == kMostWaits) return;
+  // It goes on, and the service compares the two values.
+  if (memo::kAudit && !answer.value.empty() && answer.key.low % 2 == 0)
+    return service_.own(answer.key, answer.value);
   const Value thunk = follow(entry->thunk);
   const bool can_stop = overruns_.can_stop(thunk) && may_split(thunk.header().task(), now);
   const std::optional<Value> begun = can_stop ? overruns_.set_aside(thunk) : std::nullopt;

@@ -73,6 +73,7 @@ class EntryClaims : private heap::Roots {
 
   [[nodiscard]] const net::Peer& owner_of(Digest key) const;
   ByteWriter& write(const net::Peer& to, Subject subject, Digest key);
+  void send(const net::Peer& to, ByteWriter& letter);
   void send_letters();
   void read(const net::Peer& from, std::string_view letter);
   void on_claim(Digest key, uint64_t table, const Claim& claim);

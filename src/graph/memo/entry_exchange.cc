@@ -17,7 +17,7 @@ constexpr double kHurriedDelay = 0.25;
 }  // namespace
 
 void EntryExchange::publish(std::string_view batch) {
-  if (batch.empty()) return;
+  if (batch.empty() || batch.size() > EntryBatch::kMostBytes) return;
   const std::scoped_lock lock(lock_);
   if (outbox_.size() < kMostOutboxBytes) outbox_ += batch;
   has_news_ = true;
@@ -88,9 +88,9 @@ void EntryExchange::file(std::string_view batch, Time now) {
 }
 
 void EntryExchange::meet(const net::Peer& peer) {
-  const Member member{.shards_owed = is_source_ ? WriteOnceTable::kShards : 0};
+  const Member member{.owed = is_source_ ? std::optional(WriteOnceTable::Cursor{}) : std::nullopt};
   if (peer == options_.self || !members_.try_emplace(peer, member).second) return;
-  owes_shards_ = owes_shards_ || is_source_;
+  owes_entries_ = owes_entries_ || is_source_;
   send(peer, Subject::kEntries);
 }
 
@@ -140,9 +140,9 @@ void EntryExchange::hurry() {
 
 Time EntryExchange::send_news(Time now) {
   now_.store(now, std::memory_order_relaxed);
-  if (now < push_at_) return has_news_ || owes_shards_ ? push_at_ : kNever;
+  if (now < push_at_) return has_news_ || owes_entries_ ? push_at_ : kNever;
   weigh(now);
-  if (!has_news_.exchange(false) && !owes_shards_) return kNever;
+  if (!has_news_.exchange(false) && !owes_entries_) return kNever;
   std::string batch;
   {
     const std::scoped_lock lock(lock_);
@@ -153,17 +153,17 @@ Time EntryExchange::send_news(Time now) {
   // Nodes that make nothing repeat nothing.
   if (!std::exchange(has_filed_, false)) delay_ = policy::next_delay(delay_, 1, 0);
   policy::Push done{.delay = delay_};
-  owes_shards_ = false;
+  owes_entries_ = false;
   for (auto& [peer, member] : members_) {
     if ((member.flags & kWants) == 0) continue;
     ++done.readers;
     done.link_bytes_per_second = host_.estimate(peer).bytes_per_second;
     if (!batch.empty()) send(peer, Subject::kEntries, batch);
     EntryBatch missed;
-    while (member.shards_owed > 0 && missed.view().size() < kMostOutboxBytes / members_.size())
-      table_.copy_shard(--member.shards_owed, missed);
+    if (member.owed && !table_.copy(*member.owed, kMostOutboxBytes / members_.size(), missed))
+      member.owed.reset();
     if (!missed.view().empty()) send(peer, Subject::kEntries, missed.view());
-    owes_shards_ = owes_shards_ || member.shards_owed > 0;
+    owes_entries_ = owes_entries_ || member.owed.has_value();
   }
   done.bytes = counters_.bytes_sent - sent_before;
   push_at_ = now + policy::push_interval(done);

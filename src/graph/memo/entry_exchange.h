@@ -4,13 +4,14 @@
 // A node that has a use for the table greets the root, which names the others in its group and sends what its
 // own copy has. From then on the members of a group send their *letters* straight to each other. Each letter
 // says whether its sender wants any, since a node rests while what it reads does not pay for what it is sent.
-// Any letter may be lost.
+// Any letter may be lost. None is longer than 1 MiB and one batch or value.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
 #include <atomic>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -89,7 +90,7 @@ class EntryExchange {
 
   struct Member {
     uint8_t flags = kWants;
-    size_t shards_owed = 0;  // Of this node's copy, from before it joined.
+    std::optional<WriteOnceTable::Cursor> owed;  // Of this node's copy, from before it joined.
   };
 
   void send(const net::Peer& to, Subject subject, std::string_view body = {});
@@ -121,7 +122,7 @@ class EntryExchange {
   uint8_t told_flags_ = 0;
   bool has_greeted_ = false;
   bool has_filed_ = false;  // Since it last sent any.
-  bool owes_shards_ = false;
+  bool owes_entries_ = false;
   policy::ReaderAccount account_;
   policy::EntriesRead read_;  // Since the last weighing.
   double delay_ = 1;

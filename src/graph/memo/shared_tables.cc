@@ -28,7 +28,8 @@ SharedTables::Shared& SharedTables::share(std::string_view name) {
   const uint64_t number = memo::number_in(name);
   const net::Peer maker = net::Peer::from_bytes(memo::maker_in(name));
   Shared& shared = shared_[number];
-  if (shared.table != nullptr) return shared;
+  if (shared.table != nullptr && shared.table->is_shared) return shared;
+  shared.exchange.reset();
   shared.table = service_.share(name);
   shared.costed_at = host_.now();
   ByteWriter heading;
@@ -90,9 +91,10 @@ void SharedTables::drop_unheld() {
   drop_at_ = host_.now() + kRestPerTable * std::ssize(shared_);
   absl::erase_if(shared_, [&](const auto& each) {
     const Shared& shared = each.second;
-    if (shared.table->is_held || shared.exchange->is_used_elsewhere()) return false;
+    const bool is_dropped = !shared.table->is_shared;
+    if (!is_dropped && (shared.table->is_held || shared.exchange->is_used_elsewhere())) return false;
     shared.exchange->leave();
-    service_.unshare(*shared.table);
+    if (!is_dropped) service_.unshare(*shared.table);
     return true;
   });
 }

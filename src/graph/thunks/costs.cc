@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <iterator>
 
+#include "policy/eager.h"
+
 namespace lazuli::graph {
 namespace {
 
@@ -29,6 +31,7 @@ bool leaves_sparks(const Samples& samples) {
 }  // namespace
 
 bool Costs::is_cheap(const Samples& samples, Part part) const {
+  if (policy::kEager) return !leaves_sparks(samples) && samples.runs > 0;
   const size_t limit = is_told(samples)                              ? limit_ + 1
                        : part == Part::Growth || samples.makes_table ? limit_.load()
                                                                      : 0;

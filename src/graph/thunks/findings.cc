@@ -7,6 +7,7 @@
 
 #include "graph/packets/packet.h"
 #include "graph/tables.h"
+#include "memo/audit.h"
 #include "policy/pushing.h"
 
 namespace lazuli::graph {
@@ -16,6 +17,25 @@ namespace {
 constexpr size_t kMostClaims = 16 << 10;
 constexpr Duration kWaitsInterval = 250us;
 constexpr Duration kChoosingInterval = 2ms;
+
+// As far as both are evaluated, and for a few thousand objects.
+bool are_alike(Value first, Value second) {
+  constexpr size_t kMostPairs = 4096;
+  std::vector<std::pair<Value, Value>> pairs{{first, second}};
+  for (size_t next = 0; next < std::min(pairs.size(), kMostPairs); ++next) {
+    const Value one = follow(pairs[next].first);
+    const Value other = follow(pairs[next].second);
+    if (one == other || !one.is_evaluated() || !other.is_evaluated()) continue;
+    if (one.is_immediate() || other.is_immediate()) return false;
+    const Header header = one.header().unmarked();
+    const size_t raws = 1 + header.pointer_count();
+    if (header != other.header().unmarked() ||
+        !std::equal(one.object() + raws, one.object() + header.words(), other.object() + raws))
+      return false;
+    for (size_t i = 0; i < header.pointer_count(); ++i) pairs.emplace_back(one.pointer(i), other.pointer(i));
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -73,7 +93,9 @@ std::optional<Value> Findings::intercept(Value thunk, Header header) {
     return std::nullopt;
   }
   const WriteOnceTable::Found found = table_.find(*key);
-  if (const std::optional<Value> value = found.value.empty() ? std::nullopt : values_.read(found.value)) {
+  const bool is_audited = memo::kAudit && (key->low + own.entered) % 4 == 0;
+  if (const std::optional<Value> value =
+          found.value.empty() || is_audited ? std::nullopt : values_.read(found.value)) {
     ++own.hits;
     return value;
   }
@@ -110,6 +132,9 @@ bool Findings::has_only_claim(Value blackhole, CodeNumber code) {
 bool Findings::close(const Open& open, bool has_claim, EntryBatch& batch) {
   const Value value = tables_.machine.peek(open.thunk);
   if (!value.is_evaluated() && value.header().is_blackhole()) return false;
+  if (const std::string_view known = memo::kAudit ? table_.find(open.key).value : ""; !known.empty()) {
+    if (!are_alike(value, values_.read(known).value_or(value))) memo::fail_audit();
+  }
   if (!values_.write(open.key, open.thunk, most_words_, batch) && has_claim) batch.withdraw(open.key);
   return true;
 }

@@ -307,6 +307,7 @@ void MemoryGuard::make_room(size_t limit_bytes, Time now) {
   for (const size_t percent : {50, 75, 100}) {
     if (used_bytes() > limit_bytes && machine_.cells().let_go(percent)) collect(now);
   }
+  if (used_bytes() > limit_bytes) machine_.memo().drop_tables();
   if (used_bytes() > limit_bytes) throw heap::OutOfMemory("{}", message);
 }
 

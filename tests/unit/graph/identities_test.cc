@@ -6,6 +6,7 @@
 #include "graph/tables.h"
 #include "machine/cells.h"
 #include "machine/failure.h"
+#include "memo/audit.h"
 #include "unit/graph/heaps.h"
 #include "unit/graph/look_alikes.h"
 
@@ -56,6 +57,28 @@ TEST(MemoKeys, NoTwoTablesHaveOneInCommon) {
       }
     }
   }
+}
+
+TEST(Audit, EvaluatesSomeHitsAgainAndRefusesAnotherValue) {
+  const ScopedSwitch audit(memo::kAudit, true);
+  Heaps heaps(1);
+  memo::Service& service = heaps[0].machine.memo();
+  const Value table = service.open();
+  // Gives how many were evaluated.
+  const auto look_up_all = [&](int64_t value) {
+    int evaluated = 0;
+    for (int64_t key = 0; key < 40; ++key) {
+      const Value ticket = service.find(table, Value::small_word(key));
+      const Value thunk = heaps[0].spark({});
+      if (ticket.header().raws() == 0 || service.begin(ticket, thunk).pointer(0) != thunk) continue;
+      service.store(ticket, Value::small_word(value));
+      ++evaluated;
+    }
+    return evaluated;
+  };
+  EXPECT_EQ(look_up_all(7), 40);
+  EXPECT_EQ(look_up_all(7), 10);
+  EXPECT_THROW(look_up_all(8), std::logic_error);
 }
 
 // 17 rows of 3, whose first column is an order of the rows.

@@ -195,12 +195,29 @@ TEST_F(Parts, ArraysCrossButThunksDoNot) {
   EXPECT_EQ(read_list(heaps_[1], array.pointer(0)), 100);
 }
 
+TEST(EntryClaims, AnOwnerAnswersManyClaimsOnALargeValueInBoundedLetters) {
+  Heaps heaps(2);
+  heaps[0].machine.memo().own(key(1), std::string(kMiB, 'v'));
+  ByteWriter claims;
+  claims.byte(static_cast<uint8_t>(Letter::kClaims));
+  for (int slot = 0; slot < 40; ++slot) {
+    claims.byte(0);
+    claims.raw(key(1).view());
+    claims.word(0);
+    claims.varint(slot);
+  }
+  heaps[0].graph.on_message(Heaps::peer(1), claims.view());
+  EXPECT_GT(heaps[0].graph.counters().bytes_sent, 40 * kMiB);
+  EXPECT_LT(heaps[0].largest_message_bytes, 3 * kMiB);
+}
+
 class Exchanges : public testing::Test {
  protected:
   struct Node : Host {
     Node(Exchanges& all, size_t index)
         : all(all), options{.self = Heaps::peer(index), .root = Heaps::peer(0)} {}
     void send(const net::Peer& to, std::string bytes, net::Priority) override {
+      all.longest_letter_bytes_ = std::max(all.longest_letter_bytes_, bytes.size());
       all.letters_.emplace_back(options.self, to.incarnation - 1, std::move(bytes));
     }
     void watch(const net::Peer&) override {}
@@ -237,6 +254,7 @@ class Exchanges : public testing::Test {
   }
 
   Time now_ = kStart;
+  size_t longest_letter_bytes_ = 0;
   std::deque<Node> nodes_;
   std::deque<std::tuple<net::Peer, size_t, std::string>> letters_;
 };
@@ -251,6 +269,20 @@ TEST_F(Exchanges, EntriesGoStraightToEveryMemberAndALateOneCatchesUp) {
   EXPECT_EQ(value_at(second.table, 1), "value");
   EXPECT_EQ(root.counters.bytes_sent, root_bytes);
   EXPECT_EQ(value_at(join().table, 1), "value");
+}
+
+TEST_F(Exchanges, ALateMemberGetsAFewLargeEntriesInBoundedLetters) {
+  constexpr int kEntries = 40;
+  Node& root = join();
+  for (int number = 0; number < kEntries; ++number)
+    root.table.file(entry(number, std::string(kMiB, 'v')), {});
+  const std::string huge = entry(kEntries, std::string(12 * kMiB, 'v'));
+  root.table.file(huge, {});
+  Node& late = join();
+  root.exchange.publish(huge);
+  pass(30s);
+  EXPECT_LT(longest_letter_bytes_, 3 * kMiB);
+  for (int number = 0; number < kEntries; ++number) EXPECT_EQ(value_at(late.table, number).size(), kMiB);
 }
 
 TEST_F(Exchanges, ANodeWithoutWorkKeepsUp) {

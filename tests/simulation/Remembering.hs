@@ -1,0 +1,25 @@
+-- Memo tables that are short of memory.
+import Control.Parallel.Memo
+import Control.Parallel.Strategies
+import Data.Bits
+import Data.List (foldl')
+import System.Environment (getArgs)
+
+-- The orders of a set, with some left out. It needs an entry for nearly every subset.
+orders :: (Int -> Int) -> Int -> Int
+orders _ 0 = 1
+orders self s = sum [self (clearBit s j) | j <- [0 .. 63 - countLeadingZeros s], testBit s j, j * popCount s `mod` 7 /= 3] .&. 0xffffff
+
+program :: String -> Int -> [Int]
+program "own" n = take n (parMap rseq (\k -> memoFix (\self s -> orders self s + k) (bit k - 1)) [1 .. 40])
+program "shared" n = let f = memoFix orders in take n (parMap rseq (\k -> f (shiftL (bit k - 1) (max 0 (k - n) * 3))) [1 .. 24])
+program "alone" n = [memoFix orders (bit n - 1)]
+program "many" n = [foldl' (\x f -> f (x .&. 1)) k fs | k <- [1, 2]]
+  where fs = [memo (+ i) | i <- [1 .. n]] :: [Int -> Int]
+program "deep" n = [memoFix (\self k -> if k == 0 then 0 else 1 + self (k - 1)) n]
+program name _ = error ("no program " ++ name)
+
+main :: IO ()
+main = do
+  [name, n] <- getArgs
+  print (program name (read n))
