@@ -23,6 +23,11 @@ bool may_have_imported(const ModuleRecord& module, const std::string& name) {
          std::ranges::count(module.imports().versions(), name, &ModuleVersion::module) > 0;
 }
 
+std::vector<Record> newest_first(std::vector<Record> versions) {
+  std::ranges::sort(versions, [](const Record& one, const Record& other) { return supersedes(one, other); });
+  return versions;
+}
+
 Hash package_suffix(uint64_t version) { return Hash::of(fmt::format("{}:package", version)); }
 
 }  // namespace
@@ -39,28 +44,47 @@ Task<> ModuleService::catch_up() {
 std::optional<Record> ModuleService::last_of_package(const Record& summary) {
   if (!summary.key().ends_with(package_suffix(summary.rank()).view())) return summary;
   const ModuleRecord module = load(summary);
-  std::vector<Record> found;
-  for (const std::string& name : module.package_modules()) {
-    found = ledger_.scan(key_in_package(name, summary.rank()));
-    if (found.empty()) return std::nullopt;
-  }
-  if (found.empty() || load(found[0]).package() != module.package()) return std::nullopt;
-  return found[0];
+  if (module.package_modules().empty()) return std::nullopt;
+  const auto record_of = [&](const std::string& name) {
+    return ledger_.scan(key_in_package(name, summary.rank()));
+  };
+  const std::vector<Record> last = record_of(*module.package_modules().rbegin());
+  if (last.empty()) return std::nullopt;
+  const std::tuple package(ledger_.life(), summary.rank(), module.package());
+  if (whole_packages_.contains(package)) return last[0];
+  const auto is_missing = [&](const std::string& name) { return record_of(name).empty(); };
+  if (load(last[0]).package() != module.package() ||
+      std::ranges::any_of(module.package_modules(), is_missing))
+    return std::nullopt;
+  whole_packages_.insert(package);
+  return last[0];
 }
 
 Task<> ModuleService::write_back(std::vector<Record> summaries) {
+  std::set<std::string> added;
   for (const Record& summary : std::vector(summaries)) {
     const Record last = last_of_package(summary).value_or(summary);
-    if (last.key() != summary.key()) summaries.push_back(last);
+    if (last.key() != summary.key() && added.insert(last.key()).second) summaries.push_back(last);
   }
   co_await quorum_.write_back(summaries);
 }
 
+std::vector<Record> ModuleService::written_versions(const std::string& name) {
+  return newest_first(ledger_.scan(key_of(Kind::kModule, Hash::of(name))));
+}
+
+// It reads no record after the one that it finds, so a module's past does not slow it down.
+std::optional<Record> ModuleService::first_published(const std::vector<Record>& summaries) {
+  for (const Record& summary : summaries) {
+    if (last_of_package(summary)) return summary;
+  }
+  return std::nullopt;
+}
+
 std::vector<Record> ModuleService::versions_of(const std::string& name) {
-  std::vector<Record> versions = ledger_.scan(key_of(Kind::kModule, Hash::of(name)));
+  std::vector<Record> versions = written_versions(name);
   std::erase_if(versions, [&](const Record& summary) { return !last_of_package(summary); });
-  std::ranges::sort(versions,
-                    [](const Record& older, const Record& newer) { return supersedes(newer, older); });
+  std::ranges::reverse(versions);
   return versions;
 }
 
@@ -71,11 +95,11 @@ ModuleRecord ModuleService::load(const Record& summary) {
 }
 
 Record ModuleService::summary_of(const std::string& name, uint64_t version) {
-  const std::vector<Record> versions = versions_of(name);
-  const auto found = std::ranges::find(versions, version, &Record::rank);
-  if (versions.empty()) reject("{} is pinned, but no such module has been pushed", name);
-  if (found == versions.end()) reject("module {} has no version {}", name, version);
-  return *found;
+  std::vector<Record> versions = written_versions(name);
+  std::erase_if(versions, [&](const Record& summary) { return summary.rank() != version; });
+  if (const std::optional<Record> found = first_published(versions)) return *found;
+  if (!newest(name)) reject("{} is pinned, but no such module has been pushed", name);
+  reject("module {} has no version {}", name, version);
 }
 
 ModuleRecord ModuleService::load(const std::string& name, uint64_t version) {
@@ -83,9 +107,9 @@ ModuleRecord ModuleService::load(const std::string& name, uint64_t version) {
 }
 
 std::optional<ModuleRecord> ModuleService::newest(const std::string& name) {
-  const std::vector<Record> versions = versions_of(name);
-  if (versions.empty()) return std::nullopt;
-  return load(versions.back());
+  const std::optional<Record> found = first_published(written_versions(name));
+  if (!found) return std::nullopt;
+  return load(*found);
 }
 
 // For a version without a list of imports. It imported one of the other such versions, of which no more can
@@ -170,7 +194,7 @@ Task<> ModuleService::refuse_names_with_two_meanings(const Program& program, int
           was_always_in_library(name))
         continue;
       const uint64_t life = ledger_.life();
-      if (!caught_up && (caught_up_life_ != life || !versions_of(name).empty())) {
+      if (!caught_up && (caught_up_life_ != life || !written_versions(name).empty())) {
         caught_up = true;
         if (co_await merger_.catch_up()) caught_up_life_ = life;
       }
@@ -274,9 +298,9 @@ Task<std::vector<std::string>> ModuleService::resolve(Prepare& request) {
 
 Task<Reply> ModuleService::get(const std::string& name, uint64_t version) {
   co_await catch_up();
-  const std::vector<Record> versions = versions_of(name);
-  if (versions.empty()) reject("there is no job or pushed module {}", name);
-  const std::vector<Record> wanted{version == 0 ? versions.back() : summary_of(name, version)};
+  const std::optional<Record> latest = first_published(written_versions(name));
+  if (!latest) reject("there is no job or pushed module {}", name);
+  const std::vector<Record> wanted{version == 0 ? *latest : summary_of(name, version)};
   Reply reply;
   *reply.add_pushed_sources() = load(wanted.front()).source();
   co_await write_back(wanted);
@@ -296,14 +320,16 @@ Task<Reply> ModuleService::list(const std::string& name) {
 }
 
 std::vector<Record> ModuleService::newest_versions() {
-  std::map<Hash, Record> highest;
-  for (const Record& summary : ledger_.scan(prefix_of(Kind::kModule))) {
-    if (!last_of_package(summary)) continue;
-    Record& best = highest[folder_of(summary.key())];
-    if (supersedes(summary, best)) best = summary;
+  std::map<Hash, std::vector<Record>> by_module;
+  for (Record& summary : ledger_.scan(prefix_of(Kind::kModule))) {
+    std::vector<Record>& versions = by_module[folder_of(summary.key())];
+    versions.push_back(std::move(summary));
   }
   std::vector<Record> summaries;
-  for (const auto& [folder, summary] : highest) summaries.push_back(summary);
+  for (auto& [folder, versions] : by_module) {
+    if (const std::optional<Record> found = first_published(newest_first(std::move(versions))))
+      summaries.push_back(*found);
+  }
   return summaries;
 }
 

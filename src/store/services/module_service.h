@@ -13,7 +13,9 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "store/records/quorum.h"
@@ -60,7 +62,10 @@ class ModuleService {
   std::optional<ModuleRecord> load_unlisted_import(const std::string& name, const ModuleVersion& importer,
                                                    const Pins& pins);
   Record summary_of(const std::string& name, uint64_t version);
-  // Summaries, oldest first.
+  // Summaries, newest first, also those of packages that are not whole.
+  std::vector<Record> written_versions(const std::string& name);
+  std::optional<Record> first_published(const std::vector<Record>& summaries);
+  // Summaries, oldest first. It reads every version.
   std::vector<Record> versions_of(const std::string& name);
   // A summary for each module.
   std::vector<Record> newest_versions();
@@ -72,6 +77,8 @@ class ModuleService {
   Merger& merger_;
   Quorum& quorum_;
   const Compiler& compiler_;
+  // Those found whole, by this replica's life, their number and their hash. A life loses no module.
+  std::set<std::tuple<uint64_t, uint64_t, std::string>> whole_packages_;
   std::optional<uint64_t> caught_up_life_;  // The latest in which this replica has caught up.
 };
 

@@ -45,6 +45,7 @@ Record MemoryTable::summary_at(uint64_t position) const {
 }
 
 std::optional<Record> MemoryTable::get(std::string_view key) {
+  ++reads;
   if (failing_reads > 0) {
     --failing_reads;
     throw DiskUnreadable("a read failed");
@@ -61,6 +62,7 @@ std::optional<Record> MemoryTable::summary(std::string_view key) {
 }
 
 std::vector<Record> MemoryTable::scan(std::string_view prefix, std::string_view after_key, size_t limit) {
+  ++reads;
   std::vector<Record> found;
   auto next = after_key < prefix ? positions_.lower_bound(prefix) : positions_.upper_bound(after_key);
   for (; next != positions_.end() && next->first.starts_with(prefix) && found.size() < limit; ++next) {

@@ -33,6 +33,7 @@ class MemoryTable : public Table {
   void end_log_at(const std::string& key) { log_end_ = positions_.at(key); }
   [[nodiscard]] std::vector<Record> intact_rows() const;
 
+  uint64_t reads = 0;          // Calls of get() and scan().
   int failing_reads = 0;       // This many of the next calls of get() throw DiskUnreadable.
   std::string unwritable_key;  // To put it throws, as for want of room.
 
