@@ -2,6 +2,7 @@
 
 #include <cstdio>
 
+#include "cli/format.h"
 #include "store/store_error.h"
 
 namespace lazuli::cli {
@@ -10,8 +11,8 @@ namespace lazuli::cli {
 int report(std::string_view message, int code) {
   if (message.empty()) return code;
   const bool positioned = message.substr(0, message.find('\n')).find(": error") != std::string_view::npos;
-  const std::string text =
-      fmt::format("{}{}{}", positioned ? "" : "lazuli: ", message, message.ends_with('\n') ? "" : "\n");
+  const std::string text = fmt::format("{}{}{}", positioned ? "" : "lazuli: ", printable_lines(message),
+                                       message.ends_with('\n') ? "" : "\n");
   std::fwrite(text.data(), 1, text.size(), stderr);
   return code;
 }

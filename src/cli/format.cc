@@ -1,5 +1,6 @@
 #include "cli/format.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/chrono.h>
 
 #include <algorithm>
@@ -9,6 +10,7 @@
 #include "cli/streams.h"
 #include "store/client.h"
 #include "store/encoding.h"
+#include "syntax/characters.h"
 
 namespace lazuli::cli {
 namespace {
@@ -93,9 +95,16 @@ std::string progress_of(const store::JobStatus& status) {
 
 }  // namespace
 
-void print_json(const Json& value) {
-  print(value.dump(2, ' ', false, Json::error_handler_t::replace) + '\n');
+std::string json_text(const Json& value, int indent) {
+  // JSON itself has only the first 32 control characters escaped.
+  std::vector<std::pair<std::string, std::string>> escapes;
+  for (char32_t code = 0x7f; syntax::is_control(code); ++code)
+    syntax::append_utf8(escapes.emplace_back("", fmt::format("\\u{:04x}", static_cast<uint32_t>(code))).first,
+                        code);
+  return absl::StrReplaceAll(value.dump(indent, ' ', false, Json::error_handler_t::replace), escapes);
 }
+
+void print_json(const Json& value) { print(json_text(value, 2) + '\n'); }
 
 void print_table(const Table& rows) {
   std::vector<size_t> widths;
@@ -130,9 +139,15 @@ std::string format_date(uint64_t unix_ms) {
   return fmt::format("{:%F %T}", fmt::localtime(static_cast<std::time_t>(unix_ms / 1000)));
 }
 
-std::string printable(std::string_view text) {
-  std::string clean(text);
-  std::ranges::replace_if(clean, [](unsigned char c) { return c < ' ' || c == 0x7f; }, ' ');
+std::string printable(std::string_view text, std::string_view allowed) {
+  std::string clean;
+  while (!text.empty()) {
+    const syntax::Decoded next = syntax::decode_utf8(text);
+    const bool is_text =
+        next.size > 0 && (!syntax::is_control(next.code) || allowed.find(text[0]) != std::string_view::npos);
+    clean += is_text ? text.substr(0, next.size) : " ";
+    text.remove_prefix(std::max<size_t>(next.size, 1));
+  }
   return clean;
 }
 

@@ -21,8 +21,12 @@ void print_table(const Table& rows);
 std::string format_bytes(uint64_t bytes);
 std::string format_seconds(double seconds);
 std::string format_date(uint64_t unix_ms);
-// Replaces control characters, which other users' text must not send to a terminal.
-std::string printable(std::string_view text);
+// Replaces what other users' text must not send to a terminal: control characters other than those allowed,
+// and bytes that are not UTF-8.
+std::string printable(std::string_view text, std::string_view allowed = {});
+inline std::string printable_lines(std::string_view text) { return printable(text, "\n\t"); }
+// With every control character escaped. An indent of -1 gives one line.
+std::string json_text(const Json& value, int indent);
 
 Json status_json(const store::JobStatus& status);
 Table status_table(const store::JobStatus& status);

@@ -123,7 +123,8 @@ void get(const GetOptions& options) {
   Delivery delivery(options.folder);
   const fs::path file = add_module(delivery, source);
   delivery.finish();
-  tell("Wrote {}={} to {}.\n", source.module(), source.version(), (options.folder / file).string());
+  tell("Wrote {}={} to {}.\n", printable(source.module()), source.version(),
+       printable((options.folder / file).string()));
 }
 
 }  // namespace

@@ -52,19 +52,33 @@ void submit(const SubmitOptions& options, const Arguments& arguments) {
   tell_of_repeat(client, job, false);
 }
 
-void result(store::Client& client, const Hash& job, const Query& query) {
-  if (query.wait) client.wait(job);
-  client.result(job, print);
+// Whether another user's output would reach a terminal. A file or a pipe always gets the exact bytes.
+bool needs_filter(int stream, store::Client& client, const Hash& job, const Query& query) {
+  return isatty(stream) == 1 && query.cluster.load().credential.identity.is_member() &&
+         client.status(job).user() != store::kOperator;
 }
 
-void watch(store::Client& client, const Hash& job, const Query& /*query*/) {
+void print_filtered(std::string_view bytes) { print(printable_lines(bytes)); }
+
+auto printer_for(store::Client& client, const Hash& job, const Query& query) {
+  return needs_filter(STDOUT_FILENO, client, job, query) ? print_filtered : print;
+}
+
+void result(store::Client& client, const Hash& job, const Query& query) {
+  if (query.wait) client.wait(job);
+  client.result(job, printer_for(client, job, query));
+}
+
+void watch(store::Client& client, const Hash& job, const Query& query) {
+  const auto show = printer_for(client, job, query);
+  const bool filters_log = needs_filter(STDERR_FILENO, client, job, query);
   StatusLine line(true);
   bool has_warned = false;
   const store::JobStatus last = client.watch(
       job,
       [&](std::string_view bytes) {
         line.show("");
-        print(bytes);
+        show(bytes);
         // The line would overwrite an unfinished one of the job's.
         line.set_hidden(isatty(STDOUT_FILENO) == 1 && !bytes.ends_with('\n'));
       },
@@ -75,7 +89,7 @@ void watch(store::Client& client, const Hash& job, const Query& /*query*/) {
           line.show(progress_line(status, status.stats().run_seconds()));
       });
   line.show("");
-  tell("{}", last.stats().log());
+  tell("{}", filters_log ? printable_lines(last.stats().log()) : last.stats().log());
   store::require_saved(last);
 }
 
@@ -95,8 +109,8 @@ void trace(store::Client& client, const Hash& job, const Query& query) {
   query.output.empty() ? print(timeline) : save_file(query.output, timeline);
 }
 
-void print_log(store::Client& client, const Hash& job, const Query& /*query*/) {
-  print(client.status(job).stats().log());
+void print_log(store::Client& client, const Hash& job, const Query& query) {
+  printer_for(client, job, query)(client.status(job).stats().log());
 }
 
 void remove_job(store::Client& client, const Hash& job, const Query& /*query*/) { client.remove(job); }

@@ -6,6 +6,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cli/format.h"
 #include "cli/log_writer.h"
 
 namespace lazuli::cli {
@@ -17,11 +18,22 @@ class Quoted : public spdlog::custom_flag_formatter {
  public:
   void format(const spdlog::details::log_msg& message, const std::tm& /*time*/,
               spdlog::memory_buf_t& out) override {
-    const nlohmann::json text = std::string((message.*kField).data(), (message.*kField).size());
-    out.append(text.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+    out.append(json_text(std::string((message.*kField).data(), (message.*kField).size()), -1));
   }
   [[nodiscard]] std::unique_ptr<custom_flag_formatter> clone() const override {
     return std::make_unique<Quoted>();
+  }
+};
+
+// A message may quote a user, who must not be able to forge a line or to reach a terminal.
+class Printable : public spdlog::custom_flag_formatter {
+ public:
+  void format(const spdlog::details::log_msg& message, const std::tm& /*time*/,
+              spdlog::memory_buf_t& out) override {
+    out.append(printable({message.payload.data(), message.payload.size()}));
+  }
+  [[nodiscard]] std::unique_ptr<custom_flag_formatter> clone() const override {
+    return std::make_unique<Printable>();
   }
 };
 
@@ -30,6 +42,7 @@ void start_log(const std::string& process, const std::string& level, const std::
   auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
   formatter->add_flag<Quoted<&spdlog::details::log_msg::payload>>('*');
   formatter->add_flag<Quoted<&spdlog::details::log_msg::logger_name>>('~');
+  formatter->add_flag<Printable>('v');
   formatter->set_pattern(format == "json"
                              ? R"({"time":"%Y-%m-%dT%T.%fZ","level":"%l","process":%~,"message":%*})"
                              : "%Y-%m-%dT%T.%fZ %n %l: %v");

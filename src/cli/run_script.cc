@@ -1,12 +1,13 @@
 #include "cli/run_script.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
+#include "cli/format.h"
 #include "store/limits.h"
+#include "syntax/characters.h"
 
 namespace lazuli::cli {
 namespace {
@@ -18,7 +19,19 @@ std::string shell_word(std::string_view text) {
     return absl::ascii_isalnum(c) || std::string_view("_-+=./,:").find(c) != std::string_view::npos;
   };
   if (!text.empty() && std::ranges::all_of(text, is_plain)) return std::string(text);
-  return "'" + absl::StrReplaceAll(std::string(text), {{"'", R"('\'')"}}) + "'";
+  // Whoever reads the script before running it must see what it holds.
+  std::string word = "'";
+  while (!text.empty()) {
+    const std::string_view letter = text.substr(0, std::max<size_t>(syntax::decode_utf8(text).size, 1));
+    text.remove_prefix(letter.size());
+    if (printable_lines(letter) == letter) {
+      word += letter == "'" ? R"('\'')" : letter;
+    } else {
+      for (const char byte : letter)
+        word += fmt::format(R"sh('"$(printf '\{:03o}')"')sh", static_cast<uint8_t>(byte));
+    }
+  }
+  return word + "'";
 }
 
 std::string options_of(const store::JobRecord& job) {

@@ -17,6 +17,15 @@ void check_size(std::string_view what, uint64_t bytes, uint64_t limit) {
   if (bytes > limit) refuse("{} {} bytes, and the limit is {}", what, bytes, limit);
 }
 
+// U+0080 to U+009F are such too.
+bool has_control_character(std::string_view text) {
+  const auto is_wide_control = [](uint8_t first, uint8_t second) {
+    return first == 0xc2 && second >> 5 == 4;
+  };
+  return std::ranges::any_of(text, absl::ascii_iscntrl) ||
+         std::ranges::adjacent_find(text, is_wide_control) != text.end();
+}
+
 void check_shape(const Manifest& input) {
   check_size("the input has", input.size_bytes(), kMaxInputBytes);
   const uint64_t chunked_bytes = input.size_bytes() - input.tail().size();
@@ -115,7 +124,7 @@ void check_limits(const Commit& commit) {
 void check_limits(const DataRequest::Put& put) {
   const std::string& name = put.name();
   check_size("the name has", name.size(), kMaxKeyBytes);
-  if (name.empty() || std::ranges::any_of(name, [](char c) { return c == '=' || absl::ascii_iscntrl(c); }))
+  if (name.empty() || name.find('=') != std::string::npos || has_control_character(name))
     reject("a name for data cannot be empty, or contain = or a control character");
   check_shape(put.manifest());
 }
