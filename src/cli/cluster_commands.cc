@@ -30,14 +30,20 @@ struct ClusterOptions {
   bool json = false;
 };
 
+const LocalCluster::Member& member_named(const LocalCluster& cluster, const std::string& name) {
+  const auto found = std::ranges::find(cluster.members(), name, &LocalCluster::Member::name);
+  if (found == cluster.members().end())
+    throw ExitError(kWrongUsage, fmt::format("the cluster has no member named '{}'", name));
+  return *found;
+}
+
 void restart_one(const ClusterOptions& options) {
-  const LocalCluster cluster = LocalCluster::open(options.folder);
-  const auto found = std::ranges::find(cluster.members(), options.only, &LocalCluster::Member::name);
-  if (found == cluster.members().end()) {
-    throw ExitError(kWrongUsage, fmt::format("the cluster has no member named '{}'", options.only));
-  }
-  cluster.refuse_if_running_elsewhere();
-  cluster.start(*found);
+  if (options.layout.given())
+    throw ExitError(kWrongUsage, "--nodes and --threads concern every node, so they cannot go with --only");
+  // A wrong folder or name must change nothing.
+  member_named(LocalCluster::inspect(options.folder), options.only);
+  const LocalCluster cluster = LocalCluster::prepare(options.folder, {.options = options.server.arguments()});
+  cluster.start(member_named(cluster, options.only));
 }
 
 // A node that was running says nothing when it joins replicas that have just started, so the store is asked.
@@ -49,6 +55,11 @@ void wait_until_joined(const LocalCluster& cluster, const std::string& folder) {
     while (member.role == "node" &&
            std::ranges::find(joined, member.name, &store::NodeState::name) == joined.end()) {
       if (now() > deadline) throw ExitError(kUnavailable, fmt::format("{} has not joined", member.name));
+      // It was draining, and has now ended.
+      if (cluster.process(member).state() != ProcessId::State::kAlive) {
+        cluster.start(member);
+        cluster.wait_until_ready();
+      }
       std::this_thread::sleep_for(kJoinPollInterval);
       joined = client.nodes().nodes;
     }
@@ -148,6 +159,11 @@ void nodes(const ClusterOptions& options) {
     tell("Warning: the replica at {} is away. If another stops or restarts, jobs are refused.\n", replica);
   for (const store::NodeState& node : list.nodes) {
     if (node.unreachable_at().empty()) continue;
+    if (std::ranges::count(list.nodes, node.unreachable_at(), &store::NodeState::unreachable_at) > 1) {
+      tell("Warning: node {} shares the address {} with another. Give each its own --advertise.\n",
+           node.name(), node.unreachable_at());
+      continue;
+    }
     tell("Warning: node {} cannot be reached at {}. Open that port, or start it with --advertise.\n",
          node.name(), node.unreachable_at());
   }

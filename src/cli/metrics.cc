@@ -1,11 +1,14 @@
 #include "cli/metrics.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 
 #include <ctime>
 #include <nlohmann/json.hpp>
 
 #include "base/file.h"
+#include "base/hash.h"
 
 namespace lazuli::cli {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Metric, name, help, value)
@@ -15,6 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kStaleAge = 10s;
+constexpr int kReadTries = 3;
 
 template <typename Number>
 Metric metric(std::string name, std::string help, Number value) {
@@ -34,13 +38,24 @@ Metrics common_metrics(const net::TransportCounters& transport) {
   };
 }
 
-Metrics read_if_fresh(const fs::path& file) {
-  try {
-    if (fs::file_time_type::clock::now() - last_write_time(file) > kStaleAge) return {};
-    return nlohmann::json::parse(read_file(file)).get<Metrics>();
-  } catch (const std::exception&) {
-    return {};
+std::string with_hash(const std::string& line) { return line + '\n' + Hash::of(line).hex(); }
+
+Metric node_up(bool is_up) {
+  return metric("node_up", "1 if the node is in the cluster, and has reported in the last ten seconds",
+                is_up);
+}
+
+// The file is written in place, as a line of JSON and its hash. So a read may meet a write, and try again.
+std::optional<Metrics> read_if_fresh(const fs::path& file) {
+  for (int tries = 0; tries < kReadTries; ++tries) {
+    const std::string text = read_file(file);
+    const std::string line = text.substr(0, text.find('\n'));
+    if (!text.starts_with(with_hash(line))) continue;
+    const auto report = nlohmann::json::parse(line);
+    if (now().time_since_epoch() - Duration(report.at("time").get<int64_t>()) > kStaleAge) break;
+    return report.at("metrics").get<Metrics>();
   }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -81,22 +96,33 @@ Metrics metrics_of(const node::NodeCounters& node, const net::TransportCounters&
   metrics.push_back(metric("node_jobs", "Jobs that the node takes part in", node.jobs));
   metrics.push_back(metric("node_roots", "Those of them whose main it runs", node.roots));
   metrics.push_back(metric("node_used_bytes", "The heaps and stacks of its jobs", node.used_bytes));
+  metrics.push_back(node_up(node.is_in_cluster));
   return metrics;
 }
 
 void save_node_metrics(const fs::path& file, const Metrics& metrics) {
+  const std::string text =
+      with_hash(nlohmann::json{{"time", now().time_since_epoch().count()}, {"metrics", metrics}}.dump());
+  const Descriptor out(open(file.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!out.valid() || write(out.get(), text.data(), text.size()) < 0)
+    spdlog::debug("cannot write {}: {}", file.string(), system_reason());
+}
+
+NodeMetricsFile::NodeMetricsFile() : file_(memfd_create("metrics", MFD_CLOEXEC)) {
+  if (!file_.valid()) throw Error("cannot make a file for metrics: {}", system_reason());
+}
+
+fs::path NodeMetricsFile::path() const {
+  return fs::canonical("/proc/self/fd") / std::to_string(file_.get());
+}
+
+Metrics NodeMetricsFile::load(const std::string& node) const {
+  Metrics metrics{node_up(false)};
   try {
-    create_directories(file.parent_path());
-    replace_file(file, nlohmann::json(metrics).dump());
+    metrics = read_if_fresh(path()).value_or(metrics);
   } catch (const std::exception& error) {
     spdlog::debug("{}", error.what());
   }
-}
-
-Metrics load_node_metrics(const fs::path& file, const std::string& node) {
-  Metrics metrics = read_if_fresh(file);
-  metrics.push_back(
-      metric("node_up", "1 if the node has joined, and reported in the last ten seconds", !metrics.empty()));
   for (Metric& one : metrics) one.labels["node"] = node;
   return metrics;
 }

@@ -23,22 +23,28 @@ struct RunOptions {
   bool quiet = false;
 };
 
-std::atomic<bool> interrupted = false;
+// A wrapper such as `timeout` passes on the signal that the terminal has already sent to its whole group.
+constexpr Duration kEchoTime = 1s;
+
+std::atomic<Time> interrupted_at = kNever;
 std::atomic<store::Client*> current_client = nullptr;
 
-// The first signal asks for a tidy end. A second of the same kind ends the program at once.
+// The first signal asks for a tidy end. A later one that is no echo of it ends the program at once.
 void catch_interruptions() {
   struct sigaction action{};
-  action.sa_handler = [](int /*number*/) {
-    interrupted = true;
-    if (store::Client* client = current_client) client->interrupt();
+  action.sa_handler = [](int number) {
+    if (Time first = kNever; interrupted_at.compare_exchange_strong(first, now())) {
+      if (store::Client* client = current_client) client->interrupt();
+    } else if (now() - first > kEchoTime) {
+      std::signal(number, SIG_DFL);
+      std::raise(number);
+    }
   };
-  action.sa_flags = static_cast<int>(SA_RESETHAND);
   for (const int number : {SIGINT, SIGTERM}) sigaction(number, &action, nullptr);
 }
 
 void throw_if_interrupted() {
-  if (interrupted) throw Error("interrupted");
+  if (interrupted_at.load() != kNever) throw Error("interrupted");
 }
 
 class InterruptibleClient : public store::Client {

@@ -19,6 +19,7 @@
 #include "cli/metrics_server.h"
 #include "cli/process.h"
 #include "cli/supervisor.h"
+#include "net/socket.h"
 #include "node/run_node.h"
 #include "replica/run_replica.h"
 
@@ -232,10 +233,6 @@ void run_one_node(const MemberOptions& options) {
   serve_as_node(options, config, first_node_address(options, config), folder, processors, zygote);
 }
 
-fs::path metrics_file(const MemberOptions& options, const std::string& node) {
-  return fs::path(options.data_dir) / node / "metrics.json";
-}
-
 std::vector<Supervised> plan_nodes(const MemberOptions& options, net::Address address) {
   const std::vector<NodePlan> plans = options.layout.plan();
   std::vector<Supervised> nodes(plans.size());
@@ -251,8 +248,6 @@ std::vector<Supervised> plan_nodes(const MemberOptions& options, net::Address ad
                      {"node", "--name=" + name, "--cluster=" + options.cluster.path,
                       "--listen=" + address.str(), "--data=" + (fs::path(options.data_dir) / name).string()});
     std::ranges::move(arguments_of(plans[index]), std::back_inserter(arguments));
-    if (!options.metrics.empty())
-      arguments.push_back("--metrics-file=" + metrics_file(options, name).string());
     arguments.push_back("--machine-data=" + options.data_dir);
     if (options.is_preemptible) arguments.emplace_back("--preemptible");
     if (outside) arguments.push_back("--advertise=" + outside->str());
@@ -269,14 +264,15 @@ void run_nodes(const MemberOptions& options) {
   node_folder(options);
   require_address_space();
   const net::Address address = first_node_address(options, config);
-  const std::vector<Supervised> nodes = plan_nodes(options, address);
+  std::vector<Supervised> nodes = plan_nodes(options, address);
   if (options.metrics.empty()) return supervise(nodes);
+  net::allow_many_descriptors();
+  std::map<std::string, NodeMetricsFile> files;
+  for (Supervised& node : nodes)
+    node.arguments.push_back("--metrics-file=" + files[node.name].path().string());
   const MetricsServer server(parse_address(options.metrics), [&] {
     Metrics metrics;
-    for (const Supervised& node : nodes) {
-      std::ranges::move(load_node_metrics(metrics_file(options, node.name), node.name),
-                        std::back_inserter(metrics));
-    }
+    for (const auto& [name, file] : files) std::ranges::move(file.load(name), std::back_inserter(metrics));
     return metrics;
   });
   supervise(nodes);

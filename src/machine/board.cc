@@ -140,7 +140,7 @@ std::optional<Board::Outlook> Board::outlook() {
     if (word_of(shown.substr(at)) != INT64_MIN) continue;
     if (word_of(shown) == outlook.best_cost) {
       const std::string_view text = shown.substr(at + kWordBytes);
-      outlook.best = text.substr(0, text.find('\0'));
+      outlook.best = text.substr(0, text.find('\xff'));
     }
     break;
   }

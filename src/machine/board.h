@@ -41,7 +41,7 @@ class Board {
   // Notes, on the search's own node, that no solution costs less. The least number means that nothing is
   // known.
   void bound(uint64_t id, int64_t lowest);
-  // A solution's key, a word of zeros, and then its text in UTF-8, padded with zeros. The least is kept.
+  // A solution's key, a word of zeros, and then its text in UTF-8, padded with 0xff. The least is kept.
   void show(uint64_t id, std::string_view shown);
   // Returns whether there is time for more. All searches share it.
   bool spend_on_showing(Duration time);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <mutex>
 #include <utility>
 
@@ -109,19 +110,29 @@ void Timeline::encode(const std::string& node, wire::Tally& tally) const {
 }
 
 void Timeline::encode_profile(wire::Tally& tally) const {
-  constexpr size_t kMostPlaces = 128;
-  absl::flat_hash_map<uint32_t, Duration> sums;
+  constexpr int kMostPlaces = 256;
+  std::map<uint32_t, Duration> sums;
   for (const Lane& lane : lanes_) {
     const std::scoped_lock lock(lane.lock);
     for (const auto& [address, time] : lane.profile) sums[address] += time;
   }
-  std::vector<std::pair<Duration, uint32_t>> dearest;
-  for (const auto& [address, time] : sums) dearest.emplace_back(time, address);
-  std::ranges::sort(dearest, std::greater{});
   auto& profile = *tally.mutable_profile();
   profile.clear();
-  for (const auto& [time, address] : dearest)
-    profile[profile.size() < kMostPlaces ? code::place_in_code(address) : 0] += seconds(time);
+  if (const auto outside = sums.extract(0)) profile[0] = seconds(outside.mapped());
+  Duration total{};
+  for (const auto& [address, time] : sums) total += time;
+  // Only the root knows which places belong to one function. So where there are too many, cheap ones pass
+  // their time on to their neighbours, and no stretch of code gains or loses more than `least`.
+  const Duration least = sums.size() > kMostPlaces ? total / kMostPlaces : Duration{};
+  Duration passed_on{};
+  for (const auto& [address, time] : sums) {
+    if (time >= least) {
+      profile[code::place_in_code(address)] += seconds(time);
+    } else if ((passed_on += time) >= least) {
+      profile[code::place_in_code(address)] += seconds(std::exchange(passed_on, {}));
+    }
+  }
+  if (passed_on > Duration{}) profile[0] += seconds(passed_on);
 }
 
 wire::Timeline Timeline::Lane::encode(const std::string& name) const {

@@ -66,7 +66,7 @@ shareText (Board board) micros key text
     letters = eights (concatMap (utf8 . ord) (take 4096 text))
     eights [] = []
     eights bytes = case splitAt 8 bytes of
-      (first, rest) -> xorInt minBound (foldl (\word byte -> 256 * word + byte) 0 (take 8 (first ++ repeat 0))) : eights rest
+      (first, rest) -> xorInt minBound (foldl (\word byte -> 256 * word + byte) 0 (take 8 (first ++ repeat 255))) : eights rest
 
 utf8 :: Int -> [Int]
 utf8 code

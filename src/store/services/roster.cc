@@ -123,7 +123,13 @@ Capacity Roster::measure() const {
   return capacity;
 }
 
+// A process has one link to each address, so neither of two nodes that share one can be reached by all. A
+// node's own earlier life does not count.
 bool Roster::is_unreachable(const net::Peer& node) const {
+  for (auto other = all_.lower_bound(net::Peer::any_at(node.address));
+       other != all_.end() && other->first.address == node.address; ++other) {
+    if (other->second.name() != all_.at(node).name()) return true;
+  }
   return unreachable_.contains(node) || std::ranges::any_of(reported_, [&](const Reported& peer) {
            return peer.unreachable.contains(node.bytes());
          });
