@@ -68,6 +68,7 @@ lint: all
 	/usr/bin/python3 -m flake8
 	.ci/check-types
 	.ci/check-includes
+	! git grep -nE 'pytest\.(mark\.)?(skip|importorskip|xfail)' -- '*.py' ':!tests/cluster/known_bugs.py'
 	shellcheck .ci/run .ci/check-types .ci/check-includes $(NEED) packaging/postinst packaging/prerm packaging/nodes.sbatch
 	run-clang-tidy-19 -quiet -j $(JOBS) -p $(BUILD) '^$(CURDIR)/src/.*\.cc$$'
 

@@ -1,8 +1,16 @@
-"""Marks the tests of bugs that are still open. docs/known-issues.md lists them."""
+"""The two ways in which a test may end without passing. docs/known-issues.md lists the open bugs."""
 
 import pytest
 
+# The test of a bug that shows only in some runs is repeated until it does, up to so many times.
+TRIES = range(20)
 
-def known_bug(what, sometimes=False):
-    """The test must fail by an assertion. It may also pass if the bug shows only `sometimes`, as with a race."""
-    return pytest.mark.xfail(reason=what, raises=AssertionError, strict=not sometimes)
+
+def known_bug(what):
+    """The test must fail, and by an assertion."""
+    return pytest.mark.xfail(reason=what, raises=AssertionError, strict=True)
+
+
+def machine_lacks(what):
+    """`make lint` refuses any other skip."""
+    pytest.skip(f"this machine lacks {what}")

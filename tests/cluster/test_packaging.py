@@ -9,6 +9,7 @@ import subprocess
 
 import pytest
 from harness import EXAMPLES, LAZULI, REPOSITORY, TIMEOUT_SECONDS, wait_for
+from known_bugs import machine_lacks
 
 PACKAGING = REPOSITORY / "packaging"
 ROLES = ["node", "replica"]
@@ -24,9 +25,10 @@ def unit(role):
     return parser
 
 
-@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
 @pytest.mark.parametrize("role", ROLES)
 def test_systemd_understands_every_line_of_a_unit(role, tmp_path):
+    if not shutil.which("systemd-analyze"):
+        machine_lacks("systemd")
     path = tmp_path / f"lazuli-{role}.service"
     path.write_text(unit_text(role))
     done = subprocess.run(["systemd-analyze", "verify", path], capture_output=True, text=True)

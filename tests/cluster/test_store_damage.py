@@ -11,7 +11,7 @@ from contextlib import closing
 
 import pytest
 from harness import wait_for
-from known_bugs import known_bug
+from known_bugs import known_bug, machine_lacks
 from replica_set import (INDEX_LEAF, MERGED, PAGE_BYTES, TABLE_LEAF, bytes_of, cells, copy_database, place_of,
                          replica_set, sql)
 
@@ -276,7 +276,7 @@ def test_a_file_that_cannot_be_written_stops_the_start(replicas, name):
     file = replicas.data(0) / name
     file.chmod(0o400)
     if subprocess.run(["test", "-w", file], preexec_fn=obey_file_modes).returncode == 0:
-        pytest.skip("this account may write to any file")
+        machine_lacks("an account that cannot write to every file")
     replicas.replica(0, preexec_fn=obey_file_modes)
     wait_for(lambda: MERGED in replicas.log(0) or replicas.processes[0].poll() is not None, "the replica")
     assert f"cannot write to {file}: Permission denied" in replicas.log(0)

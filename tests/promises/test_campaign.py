@@ -5,16 +5,16 @@ import subprocess
 import sys
 from pathlib import Path
 
-import pytest
 from checker import Record, summary
 from history import read
+from known_bugs import machine_lacks
 from lab import ISOLATE
 
 
 def test_the_promises_hold_under_every_kind_of_fault(tmp_path):
     probe = subprocess.run([*ISOLATE, "true"], capture_output=True, text=True)
     if probe.returncode != 0:
-        pytest.skip(f"this machine does not allow namespaces: {probe.stderr}")
+        machine_lacks(f"namespaces: {probe.stderr}")
     folder = tmp_path / "campaign"
     done = subprocess.run([sys.executable, Path(__file__).with_name("campaign.py"), folder], timeout=1200,
                           env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)})

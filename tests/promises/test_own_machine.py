@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from harness import REPOSITORY, TIMEOUT_SECONDS
+from known_bugs import machine_lacks
 from lab import ISOLATE
 from programs import LAZULI
 
@@ -25,7 +26,7 @@ def script(tmp_path):
     """Every process ends with the script, which is the first in its namespace."""
     probe = subprocess.run([*ISOLATE, "true"], capture_output=True, text=True)
     if probe.returncode != 0:
-        pytest.skip(f"this machine does not allow namespaces: {probe.stderr}")
+        machine_lacks(f"namespaces: {probe.stderr}")
 
     def run(text):
         done = subprocess.run([*ISOLATE, "bash", "-c", PRELUDE + text], cwd=tmp_path, stdin=subprocess.DEVNULL,

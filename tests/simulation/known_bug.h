@@ -9,14 +9,14 @@
 
 namespace lazuli::simulation {
 
-// The check may fail with `text` in its message. It may also pass, since a trial can differ from run to run.
+// The check must fail, with `text` in its message.
 inline void known_bug(std::string_view text, const std::function<void()>& check) {
   testing::TestPartResultArray failures;
   {
     const testing::ScopedFakeTestPartResultReporter reporter(&failures);
     check();
   }
-  if (failures.size() == 0) fmt::print("a known bug did not show this time\n");
+  EXPECT_GT(failures.size(), 0) << "a known bug did not show: " << text;
   for (int index = 0; index < failures.size(); ++index) {
     const std::string_view message = failures.GetTestPartResult(index).message();
     EXPECT_NE(message.find(text), std::string_view::npos) << message;

@@ -47,7 +47,9 @@ void expect_first_solution_to_scale(Duration slice) {
 TEST(Scheduling, ASearchForTheFirstSolutionScales) { expect_first_solution_to_scale(400us); }
 
 // It takes 440 ms on one node.
-TEST(Scheduling, SoDoesAShorterOne) { KNOWN_BUG(expect_first_solution_to_scale(258us), "alone / 8"); }
+TEST(Scheduling, SoDoesAShorterOne) { expect_first_solution_to_scale(258us); }
+
+TEST(Scheduling, AndAShorterOneStill) { KNOWN_BUG(expect_first_solution_to_scale(200us), "alone / 8"); }
 
 // Every leaf runs for so long that it might be endless. A node that started one after another would hold
 // many at the end, which no other node can take.

@@ -9,9 +9,9 @@ import time
 from contextlib import contextmanager
 from pathlib import Path
 
-import pytest
 from harness import wait_for
 from history import History
+from known_bugs import machine_lacks
 from lab import ISOLATE, Lab
 
 PROGRAMS = Path(__file__).with_name("programs")
@@ -19,15 +19,20 @@ JOB = PROGRAMS / "Job.hs"
 HOLD = PROGRAMS / "Hold.hs"
 ENDLESS = [JOB, "--", "spin", 10**9, "t"]
 SHORT = [JOB, "--", "spin", 1, "t"]
-BUG, NOT_SET_UP = 3, 4
+BUG = 3
+
+
+class NotSetUp(Exception):
+    pass
 
 
 @contextmanager
 def setting_up():
+    """A failed assertion in here fails even a test that is expected to fail."""
     try:
         yield
     except AssertionError as problem:
-        pytest.skip(f"could not set up: {problem}")
+        raise NotSetUp(problem) from problem
 
 
 def comes_true(condition, seconds):
@@ -99,13 +104,11 @@ def in_lab(nodes, disk_mb=None):
 
         def run(tmp_path):
             if subprocess.run([*ISOLATE, "true"], capture_output=True).returncode != 0:
-                pytest.skip("this machine does not allow namespaces")
+                machine_lacks("namespaces")
             module = Path(inspect.getfile(test)).stem
             done = subprocess.run([*ISOLATE, sys.executable, "-c", f"import {module}; {module}.{test.__name__}()"],
                                   env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path), "IN_LAB": str(tmp_path)},
                                   capture_output=True, text=True, timeout=600)
-            if done.returncode == NOT_SET_UP:
-                pytest.skip(done.stderr)
             assert done.returncode != BUG, done.stderr
             if done.returncode != 0:
                 raise RuntimeError(done.stderr)
@@ -121,9 +124,9 @@ def run_inside(test, nodes, disk_mb):
             for replica in lab.replicas if disk_mb else []:
                 replica.resize_disk(disk_mb << 20)
         test(lab)
-    except (AssertionError, pytest.skip.Exception) as problem:
+    except AssertionError:
         sys.excepthook(*sys.exc_info())
-        sys.exit(BUG if isinstance(problem, AssertionError) else NOT_SET_UP)
+        sys.exit(BUG)
 
 
 def start(lab):

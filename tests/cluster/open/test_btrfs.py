@@ -4,7 +4,7 @@ import os
 import subprocess
 from contextlib import ExitStack, contextmanager, suppress
 
-import pytest
+from known_bugs import machine_lacks
 from lab import system
 from replica_set import replica_set
 
@@ -18,7 +18,7 @@ def btrfs_at(folder):
         system("mkfs.btrfs", "--quiet", image)
         system("mount", "-o", "loop", image, folder)
     except subprocess.CalledProcessError as problem:
-        pytest.skip(f"could not set up: {problem}")
+        machine_lacks(f"btrfs on a loop device: {problem}")
     try:
         yield folder
     finally:

@@ -1,7 +1,7 @@
 """With no fault, a shared thunk finishes once, and a job's counters admit it if one does not."""
 
 import pytest
-from known_bugs import known_bug
+from known_bugs import TRIES, known_bug
 from stage import PROGRAMS, final_status, setting_up
 
 
@@ -18,17 +18,24 @@ def finishes(make_cluster):
     return run
 
 
-IN_A_SEARCH = known_bug("a thunk that waits for an attempt cannot be set aside", sometimes=True)
-CHEAP = known_bug("a cheap thunk in a tree has no name by which it could be counted", sometimes=True)
-
-
-@pytest.mark.parametrize("mode", ["hidden", "waited", "rare", pytest.param("searched", marks=IN_A_SEARCH)])
+@pytest.mark.parametrize("mode", ["hidden", "waited", "rare"])
 def test_an_expensive_thunk_finishes_once(finishes, mode):
     count, _ = finishes(mode)
     assert count == 1
 
 
-@pytest.mark.parametrize("mode", ["searched", pytest.param("cheap", marks=CHEAP)])
-def test_a_thunk_that_finishes_twice_is_counted(finishes, mode):
+@known_bug("a thunk that waits for an attempt cannot be set aside")
+def test_so_does_one_that_a_search_waits_for(finishes):
+    for _ in TRIES:
+        test_an_expensive_thunk_finishes_once(finishes, "searched")
+
+
+def test_a_thunk_that_finishes_twice_is_counted(finishes, mode="searched"):
     count, stats = finishes(mode)
     assert count == 1 or stats["duplicate_evaluations"] > 0
+
+
+@known_bug("a cheap thunk in a tree has no name by which it could be counted")
+def test_so_is_a_cheap_one(finishes):
+    for _ in TRIES:
+        test_a_thunk_that_finishes_twice_is_counted(finishes, "cheap")

@@ -1,7 +1,7 @@
 """What is shared stays shared, is evaluated once, and crosses links in few and bounded steps."""
 
 from harness import wait_for
-from known_bugs import known_bug
+from known_bugs import TRIES, known_bug
 from stage import PROGRAMS, assert_as_under_eval, final_status, run_as_under_eval, setting_up
 
 
@@ -28,10 +28,11 @@ def test_so_is_one_whose_tail_comes_first(make_cluster):
     assert run_as_under_eval(cluster, "Transfers", "snoc", 50000, seconds=100)["stats"]["fetch_round_trips"] < 500
 
 
-@known_bug("an array moves whole", sometimes=True)
+@known_bug("an array moves whole")
 def test_a_few_look_ups_move_little_of_an_array(make_cluster):
     cluster = make_cluster(2, "--threads=1", "--node-memory=200M")
-    assert run_as_under_eval(cluster, "Transfers", "array", 10**6, seconds=100)["stats"]["graph_bytes_sent"] < 2e6
+    for _ in TRIES:
+        assert run_as_under_eval(cluster, "Transfers", "array", 10**6, seconds=100)["stats"]["graph_bytes_sent"] < 2e6
 
 
 def assert_list_is_repaired(make_cluster, command):
@@ -72,14 +73,16 @@ def restarts_after_a_death(make_cluster, name, *arguments):
         return final_status(cluster, job)["stats"]["later_runs"]
 
 
-@known_bug("a route of over 4,096 runs is dropped", sometimes=True)
+@known_bug("a route of over 4,096 runs is dropped")
 def test_so_is_one_whose_tail_changes_its_field_at_every_cell(make_cluster):
-    assert restarts_after_a_death(make_cluster, "MixedCells", 2, 10_000) == 0
+    for _ in TRIES:
+        assert restarts_after_a_death(make_cluster, "MixedCells", 2, 10_000) == 0
 
 
-@known_bug("the root's copy of a thunk has no route to its variables", sometimes=True)
+@known_bug("the root's copy of a thunk has no route to its variables")
 def test_a_death_does_not_restart_a_job_whose_root_has_copies_of_thunks(make_cluster):
-    assert restarts_after_a_death(make_cluster, "DroppedInputs", 4000, 5000) == 0
+    for _ in TRIES:
+        assert restarts_after_a_death(make_cluster, "DroppedInputs", 4000, 5000) == 0
 
 
 def test_a_node_of_several_threads_repairs_lists_without_idling(make_cluster):

@@ -48,8 +48,7 @@ def run_with_a_restart(cluster, name, *arguments):
     wait_for(lambda: not cluster.members()["node0"]["pid"] and not is_running(pid), "the node to end")
     cluster.restart("node0")
     status = assert_as_under_eval(cluster, job, command)
-    if not status["stats"]["rollbacks"]:
-        pytest.skip("the kill came after the job's end")
+    assert status["stats"]["rollbacks"] > 0, "the kill came after the job's end"
     return status
 
 

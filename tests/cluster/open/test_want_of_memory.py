@@ -2,7 +2,7 @@
 
 import pytest
 from harness import Lazuli, wait_for
-from known_bugs import known_bug
+from known_bugs import TRIES, known_bug
 from programs import REPOSITORY
 from replica_set import replica_set
 from stage import (HOLD, PROGRAMS, add_nodes, assert_as_under_eval, comes_true, has_ended, run_as_under_eval,
@@ -171,11 +171,12 @@ def test_waiting_sparks_keep_only_the_stack_that_they_use(make_cluster):
     assert cluster.peak_bytes("node0") < 256 << 20  # Each of 200 sparks has had a stack of 10 MB.
 
 
-@known_bug("the limit counts neither the process itself nor its nurseries", sometimes=True)
+@known_bug("the limit counts neither the process itself nor its nurseries")
 def test_a_node_stays_within_its_limit(make_cluster):
     cluster = make_cluster(1, "--threads=8", "--node-memory=64M", "--log-level=debug")
-    cluster.call("run", "--time-limit=60", CROWDED, "--", "neighbour", 1, 10**8, 1)
-    assert cluster.peak_bytes("node0") <= 64 << 20
+    for _ in TRIES:
+        cluster.call("run", "--time-limit=60", CROWDED, "--", "neighbour", 1, 10**8, 1)
+        assert cluster.peak_bytes("node0") <= 64 << 20
 
 
 @WITH_A_DISK_OR_NONE
@@ -200,11 +201,14 @@ def bytes_moved_to_scan_75_mib(make_cluster, passes, disk):
     return bytes_moved_out(cluster.status(job))
 
 
-@pytest.mark.parametrize("passes, disk", [
-    (1, NO_DISK), (20, NO_DISK), (1, []),
-    pytest.param(20, [], marks=known_bug("a round spills even what would fit", sometimes=True))], ids=str)
+@pytest.mark.parametrize("passes, disk", [(1, NO_DISK), (20, NO_DISK), (1, [])], ids=str)
 def test_what_a_stack_points_to_is_not_deposited_in_vain(make_cluster, passes, disk):
     assert 0 < bytes_moved_to_scan_75_mib(make_cluster, passes, disk) < 75 << 20
+
+
+@known_bug("each round spills even what would fit")
+def test_nor_is_it_written_to_the_disk_in_each_pass(make_cluster):
+    test_what_a_stack_points_to_is_not_deposited_in_vain(make_cluster, 20, [])
 
 
 def test_an_array_of_long_rows_outgrows_its_node_and_is_read_again(make_cluster):
