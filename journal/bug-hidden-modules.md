@@ -7,7 +7,7 @@ Case `public-2`, found by the tester of public programs, a model.
 **Cause.** `push` published hidden modules under their bare names, and every import was resolved by its bare name.
 
 **Fix.** A hidden module's name is `PACKAGE:MODULE`. A pragma in each text that mentions it says so: see Note [Hidden modules] in `src/syntax/packages.h`.
-Besides, the store refuses a program in which a package's import of one of its own modules would be a different file, or another package's module. That covers exposed modules,
+Besides, the store refuses a program in which a package's import would be one of the job's files, or its import of its own module would be another package's. That covers exposed modules,
 and packages that 80d3484f stored, which do not say what was hidden.
 
 | Option | Why not |
@@ -16,6 +16,6 @@ and packages that 80d3484f stored, which do not say what was hidden.
 | A list of hidden names in the record | The compiler's request, the job's id and `get` would each need it too |
 | Rewrite the names in the text | It moves columns, and so can change the layout |
 
-**Cost.** A file can no longer replace one module of a pushed package under its other modules. A job cannot import a hidden module.
+**Cost.** A file can no longer replace what a pushed package imports. It still does for a module that was pushed alone, as the manual says. A job cannot import a hidden module.
 
 **Tests.** `tests/cluster/test_pushed_packages.py`.

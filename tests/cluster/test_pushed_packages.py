@@ -74,6 +74,16 @@ def test_what_a_package_imports_from_itself_is_not_replaced_in_silence(cluster, 
     assert cluster.ok(*COMMANDS[0], main) == "4\n"
 
 
+@pytest.mark.parametrize("name, meant", [("Depended", "Depended=1"), ("Numeric", "the library's Numeric")])
+def test_nor_is_what_it_imports_from_elsewhere(cluster, program, name, meant):
+    cluster.ok("push", program(constant("Depended", 1), "alone/Depended.hs"))
+    program(f"module Beside{name} where\n", f"p/Beside{name}.hs")
+    cluster.ok("push", program(f"module Uses{name} where\nimport {name}\n", f"p/Uses{name}.hs").parent)
+    program(constant(name, 2), f"{name}.hs")
+    main = program(f"import Uses{name}\nmain = print 1\n")
+    assert f"imports {meant}, which differs" in cluster.fails(1, *COMMANDS[0], main)
+
+
 def test_a_plain_folder_gives_every_module_under_it(cluster, program, tmp_path):
     names = ["Linked.In", "Main.Util", "Unlinked", "Étude"]
     (tmp_path / "plain").mkdir()

@@ -212,35 +212,53 @@ Task<> ModuleService::refuse_names_with_two_meanings(const Program& program, int
   }
 }
 
-// A module that its owner has since pushed alone, or again with its importer, is a new version of the same.
 void ModuleService::keep_packages_whole(const Program& program, int own_sources, const Demands& demands) {
   std::map<std::string, int> places;
   for (int i = 0; i < program.sources_size(); ++i) places[program.sources(i).module()] = i;
   for (int i = own_sources; i < program.sources_size(); ++i) {
-    const Source& importer = program.sources(i);
-    for (const std::string& name : importer.imports()) {
+    const Source& source = program.sources(i);
+    std::optional<ModuleRecord> importer;
+    for (const std::string& name : source.imports()) {
       const auto place = places.find(name);
       if (place == places.end() || demands.contains(name)) continue;
+      if (!importer) importer = load(source.module(), source.version());
+      if (importer->package().empty()) break;
       const Source& taken = program.sources(place->second);
-      if (taken.version() == importer.version() ||
-          !came_with(load(importer.module(), importer.version()), name))
-        continue;
-      const Source meant = load(name, importer.version()).source();
-      if (meant.text() == taken.text()) continue;
-      if (place->second < own_sources) {
-        reject(
-            "{} imports {} of its own package, which differs from the program's own {}: rename that module, "
-            "or have a file for {} too",
-            describe(importer), describe(meant), taken.file_name(), importer.module());
-      }
-      const ModuleRecord other = load(name, taken.version());
-      if (other.package().empty() || came_with(other, importer.module())) continue;
-      reject(
-          "{0} imports {1} of its own package, but {2} was pushed with a package that lacks {3}: add --pin "
-          "{0}, or push {3} again",
-          describe(importer), describe(meant), describe(taken), importer.module());
+      place->second < own_sources ? check_file(*importer, taken) : check_version(*importer, taken);
     }
   }
+}
+
+// A file may only be a copy of what the package would get without it, or got when it was pushed.
+void ModuleService::check_file(const ModuleRecord& importer, const Source& file) {
+  Source meant;
+  meant.set_module(file.module());
+  for (const ModuleVersion& import : importer.imports().versions()) {
+    if (import.module() != file.module()) continue;
+    meant = load(import.module(), import.version()).source();
+    if (file.text() == meant.text() ||
+        file.text() == newest(file.module()).value_or(ModuleRecord()).source().text())
+      return;
+  }
+  reject(
+      "{} imports {}{}, which differs from the program's own {}: rename that module, or have a file for {} "
+      "too",
+      describe(importer.source()), describe(meant),
+      came_with(importer, file.module()) ? " of its own package" : "", file.file_name(),
+      importer.source().module());
+}
+
+// A module that its owner has since pushed alone, or again with its importer, is a new version of the same.
+void ModuleService::check_version(const ModuleRecord& importer, const Source& taken) {
+  const Source& source = importer.source();
+  if (taken.version() == source.version() || !came_with(importer, taken.module())) return;
+  const Source meant = load(taken.module(), source.version()).source();
+  const ModuleRecord other = load(taken.module(), taken.version());
+  if (meant.text() == taken.text() || other.package().empty() || came_with(other, source.module())) return;
+  reject(
+      "{0} imports {1} of its own package, but {2} was pushed with a package that lacks {3}: add --pin {0}, "
+      "or push {3} again",
+      describe(source), describe(meant), describe(taken), source.module());
 }
 
 Task<std::vector<std::string>> ModuleService::resolve(Prepare& request) {

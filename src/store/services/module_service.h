@@ -7,8 +7,8 @@
 // A version also records the versions that it imported when it was pushed. A pin fixes those too, so a pinned
 // module means the same for ever. A program has one module of each name, so pins can conflict.
 //
-// The modules of a package count only once the last of them has been written, after the others. What
-// one of them imports from its package is replaced neither by a job's file nor by another package's module.
+// The modules of a package count only once the last of them has been written, after the others. No file
+// of a job replaces what they import, and no other package what they import from their own.
 #pragma once
 
 #include <map>
@@ -56,6 +56,8 @@ class ModuleService {
 
   Task<> refuse_names_with_two_meanings(const Program& program, int own_sources, const Demands& demands);
   void keep_packages_whole(const Program& program, int own_sources, const Demands& demands);
+  void check_file(const ModuleRecord& importer, const Source& file);
+  void check_version(const ModuleRecord& importer, const Source& taken);
   Demands demands_of(const Pins& pins);
   // The version, and then all the pushed modules that it imports.
   std::vector<ModuleRecord> load_with_imports(const ModuleVersion& pin, const Pins& pins);
