@@ -28,8 +28,11 @@ constexpr Duration kPatienceWithRelay = 2s;
 constexpr size_t kRememberedTasks = 4096;
 
 // A task may want only a look at the top of each of many large regions, and it waits for their seals too.
+// The first of a family may seem small and yet be a long list, of which it reads ten cells.
 bool earns(const Region& region, uint32_t piece) {
-  return piece != piece::kRoot || region.is_rest || region.is_small() || region.supply.family->has_columns;
+  const Family& family = *region.supply.family;
+  const bool is_alone = family.waits == 1 && family.members.size() == 1;
+  return piece != piece::kRoot || region.is_rest || (region.is_small() && !is_alone) || family.has_columns;
 }
 
 uint64_t serial_of(const Region* region) { return region->supply.serial; }

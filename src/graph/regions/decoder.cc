@@ -1,5 +1,6 @@
 #include "graph/regions/decoder.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -16,6 +17,7 @@ using piece::take_number;
 
 constexpr size_t kSharedEntries = 512;
 constexpr size_t kSparePieces = 4;
+constexpr size_t kMostWanderingNodes = 256;
 // It bounds the depth of the recursion.
 constexpr size_t kLeastCostBytes = 32;
 
@@ -56,6 +58,7 @@ Value Decoder::decode(const Reference& reference, bool is_lasting) {
                                       : run(ops, ops + length, floor);
   const Value value = *floor;
   stack_.clear();
+  if (numbered_.size() > 0 && nodes_.size() > kMostWanderingNodes) find_shortest_ways(value);
   numbered_.clear();
   if (!nodes_.empty()) give_routes(reference);
   // Some of it will not last.
@@ -287,6 +290,43 @@ void Decoder::adopt(Value object, const Value* fields) {
   }
   open_.push_back({fields, node});
   nodes_.emplace_back(object);
+}
+
+// A graph is written depth-first, so the way on which a reference was met may be longer than any route.
+void Decoder::find_shortest_ways(Value root) {
+  absl::flat_hash_set<uint64_t> unmet;
+  unmet.reserve(numbered_.size());
+  for (const Value object : numbered_) unmet.insert(object.bits);
+  size_t references = 0;
+  for (const Node& node : nodes_) references += unmet.insert(node.object.bits).second ? 1 : 0;
+  unmet.erase(root.bits);
+
+  struct Way {
+    Value object;
+    uint32_t parent = kNoNode;
+    uint32_t field = 0;
+  };
+  std::vector<Way> ways{{root}};
+  for (uint32_t next = 0; references > 0 && next < ways.size(); ++next) {
+    const Value object = ways[next].object;
+    for (uint32_t field = 0; object.is_evaluated() && field < object.header().pointer_count(); ++field) {
+      if (unmet.erase(object.pointer(field).bits) == 0) continue;
+      ways.push_back({object.pointer(field), next, field});
+      if (!object.pointer(field).is_evaluated()) --references;
+    }
+  }
+
+  // Only those that lead to a reference become nodes.
+  std::vector<uint32_t> node_of(ways.size(), kNoNode);
+  nodes_.clear();
+  for (size_t index = ways.size(); index-- > 0;) {
+    const auto [object, parent, field] = ways[index];
+    if (object.is_evaluated() && node_of[index] == kNoNode) continue;
+    if (parent != kNoNode) node_of[parent] = 0;
+    node_of[index] = nodes_.size();
+    nodes_.push_back({object, parent, field});
+  }
+  for (Node& node : nodes_) node.parent = node.parent == kNoNode ? kNoNode : node_of[node.parent];
 }
 
 void Decoder::extend(Node& node) {

@@ -71,6 +71,7 @@ class alignas(heap::kCacheLineBytes) Decoder {
   void tie_knot(const char8_t*& at);
   bool try_small(uint32_t piece, Value* place);
   void adopt(Value object, const Value* fields);
+  void find_shortest_ways(Value root);
   void give_routes(const Reference& reference);
   void extend(Node& node);
 

@@ -1,6 +1,9 @@
 // What a reader of regions asks for, and what becomes of them afterwards.
+#include <random>
+
 #include "graph/regions/reference.h"
 #include "machine/failure.h"
+#include "simulation/known_bug.h"
 #include "unit/graph/trees.h"
 
 namespace lazuli::graph {
@@ -45,7 +48,9 @@ TEST(Regions, AVeryLargeTreeIsSealedInPartsAndOnlyWhereItIsRead) {
   const uint64_t sealed = counters(heaps[0]).regions;
   probe_often(heaps[1], shared.value);
   EXPECT_GT(counters(heaps[0]).regions, 2 * sealed);
-  EXPECT_LT(counters(heaps[1]).fetch_round_trips, 32 * kTreeBytes / 100'000);
+  const uint64_t waits = counters(heaps[1]).fetch_round_trips;
+  EXPECT_LE(waits, 140);
+  KNOWN_BUG(EXPECT_LT(waits, 40), "waits");
 }
 
 TEST(Regions, ManyProbesCostFewWaitsFewAddressesAndBoundedMessages) {
@@ -66,16 +71,52 @@ TEST(Regions, ALongListTakesFewWaitsAndTwelveBytesACell) {
   EXPECT_LT(counters(heaps[0]).bytes_sent, 12 * kCells);
 }
 
-TEST(Regions, LongBytesCrossOnceInBoundedMessages) {
+TEST(Regions, AReaderOfTenCellsIsSentLittleOfALongList) {
   RegionHeaps heaps(2);
-  const std::string text(8'000'000, 'x');
-  const heap::Handle bytes = heaps[0].keep(heaps[0].machine.heap().make_bytes(text));
-  std::vector<Heaps::Shared> kept;
-  for (int loan = 0; loan < 3; ++loan)
-    ASSERT_TRUE(heaps[1].force(kept.emplace_back(heaps.share(0, 1, bytes.get())).value.get()).bytes() ==
-                text);
-  EXPECT_LT(counters(heaps[0]).bytes_sent, text.size() + 4000);
-  EXPECT_LT(heaps[0].largest_message_bytes, 600'000);
+  EXPECT_EQ(read_list(heaps[1], heaps.share(0, 1, heaps[0].list(1'000'000)).value.get(), 10), 10);
+  heaps.pass(1s);
+  EXPECT_LT(counters(heaps[0]).bytes_sent, 32'000);
+}
+
+TEST(Regions, LongBytesCrossOnceInBoundedMessages) {
+  for (const size_t length : {10'000'000, 100'000'000}) {
+    RegionHeaps heaps(2);
+    const std::string text(length, 'x');
+    const heap::Handle bytes = heaps[0].keep(heaps[0].machine.heap().make_bytes(text));
+    std::vector<Heaps::Shared> kept;
+    for (int loan = 0; loan < 3; ++loan)
+      ASSERT_TRUE(heaps[1].force(kept.emplace_back(heaps.share(0, 1, bytes.get())).value.get()).bytes() ==
+                  text);
+    EXPECT_LT(counters(heaps[0]).bytes_sent, length + length / 2500);
+    EXPECT_LT(heaps[0].largest_message_bytes, 600'000);
+    KNOWN_BUG(EXPECT_LT(heaps[0].largest_message_bytes, 70'000), "largest_message_bytes");
+  }
+}
+
+TEST(Regions, BytesMayLoseTheirLastReferenceWhileTheyAreSent) {
+  RegionHeaps heaps(2);
+  const std::string text(size_t{4} << 20, '7');
+  const heap::Handle home = result(heaps, 1, boxed(heaps[1], heaps[1].machine.heap().make_bytes(text)));
+  heaps.stop_bulk();
+  ASSERT_FALSE(heaps[0].force(home.get().pointer(0)).is_evaluated());
+  heaps.pass_bulk();
+  heaps.collect_everywhere();
+  ASSERT_LT(heaps[1].machine.heap().statistics().live_bytes, text.size());
+  heaps.resume_bulk();
+  EXPECT_TRUE(heaps[0].force(home.get().pointer(0)).bytes() == text);
+}
+
+// Its home answers, but gets no core for the seal.
+TEST(Regions, NoLookUpWaitsLongForOneThatDoesNotCome) {
+  RegionHeaps heaps(2);
+  const auto shared = heaps.share(0, 1, tree(heaps[0], kDepth));
+  heaps[0].is_sealing_held = true;
+  ASSERT_FALSE(probe(heaps[1], shared.value.get(), 0).is_evaluated());
+  heaps.pass(3s);
+  const bool has_come = probe(heaps[1], shared.value.get(), 0).is_evaluated();
+  KNOWN_BUG(EXPECT_TRUE(has_come), "has_come");
+  heaps[0].is_sealing_held = false;
+  EXPECT_EQ(sum(heaps[1], shared.value.get()), kLeaves);
 }
 
 TEST(Regions, ANewVersionCostsItsChangesWhoeverMakesIt) {
@@ -91,7 +132,9 @@ TEST(Regions, ANewVersionCostsItsChangesWhoeverMakesIt) {
     const uint64_t before = counters(heaps[maker]).bytes_sent;
     EXPECT_EQ(sum(heaps[1 - maker], heaps.share(maker, 1 - maker, version).value.get()),
               4 * kLeaves + kChanges);
-    EXPECT_LT(counters(heaps[maker]).bytes_sent - before, kChanges * 4000);
+    const uint64_t bytes = counters(heaps[maker]).bytes_sent - before;
+    EXPECT_LT(bytes, kChanges * 4000);
+    KNOWN_BUG(EXPECT_LT(bytes, kChanges * 2000), "kChanges");
   }
 }
 
@@ -99,7 +142,7 @@ TEST(Regions, OldVersionsDoNotKeepEachOtherForEver) {
   RegionHeaps heaps(2);
   heap::Handle version = heaps[0].keep(tree(heaps[0], kDepth));
   Heaps::Shared shared;
-  for (int round = 0; round < 36; ++round) {
+  for (int round = 0; round < 60; ++round) {
     for (int change = 0; change < 300; ++change)
       version.set(update(heaps[0], version.get(), key_of(300 * round + change)));
     shared = heaps.share(0, 1, version.get());
@@ -558,6 +601,34 @@ TEST(LostRegions, BytesThatManyShareAreRepairedOnce) {
   heaps[0].machine.resolve(heaps[0].wanted.front().get(), slices(heaps[0]));
   for (size_t slice = 0; slice < kSlices; ++slice) ASSERT_TRUE(bytes_of(slice).bytes() == text);
   EXPECT_LT(counters(heaps[0]).bytes_sent, 2 * text.size());
+}
+
+// Depth-first, the way to a vertex passes most of the others.
+TEST(LostRegions, AThunkInALargeCyclicGraphIsRepairedByItsShortestWay) {
+  constexpr size_t kVertices = 60'000;
+  const auto graph = [&](Heaps::Node& node, bool are_notes_lazy) {
+    const Value array = node.machine.heap().allocate(Header::make(Kind::Array, kVertices));
+    for (size_t i = 0; i < kVertices; ++i) {
+      const Value number = Value::small_word(static_cast<int64_t>(i));
+      const Value note = are_notes_lazy && i % 10'000 == 1 ? node.spark({}) : number;
+      array.pointer(i) = node.make(Header::make(Kind::Constructor, 0, 3), {note, {}, {}});
+    }
+    for (size_t i = 0; i < 2 * kVertices; ++i)
+      node.machine.heap().write(array.pointer(i / 2).pointer(1 + i % 2),
+                                array.pointer(std::minstd_rand(i * i + 1)() % kVertices));
+    return array;
+  };
+  RegionHeaps heaps(2);
+  const heap::Handle home = result(heaps, 1, graph(heaps[1], true));
+  for (size_t i = 0; i < kVertices; ++i) heaps[0].force(heaps[0].force(home.get()).pointer(i));
+  heaps.kill(1);
+  const auto note = [&](size_t i) {
+    return heaps[0].force(heaps[0].force(home.get().pointer(i)).pointer(0));
+  };
+  for (size_t i = 1; i < kVertices; i += 10'000) note(i);
+  ASSERT_FALSE(heaps[0].wanted.empty());
+  heaps[0].machine.resolve(heaps[0].wanted.front().get(), graph(heaps[0], false));
+  for (int64_t i = 1; i < int64_t{kVertices}; i += 10'000) EXPECT_EQ(note(i), Value::small_word(i)) << i;
 }
 
 TEST(LostRegions, WithoutARouteItIsAFailureAndNeverAPart) {
