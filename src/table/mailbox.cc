@@ -31,6 +31,41 @@ void Mailbox::add(const Piece& piece) {
     if (!part.empty()) tray->bins[bin].add(piece.origin.rank(), part, stock_, sheet_bytes);
   }
   ++std::exchange(tray, nullptr)->filed;
+  drop_excess();
+}
+
+void Mailbox::hold(const Piece& piece) {
+  Sheet sheet(stock_, piece.bytes());
+  add_piece(sheet.bytes(), piece);
+  if (stock_.is_tight()) sheet.move_to_disk();
+  if (const std::scoped_lock lock(mutex_); std::ranges::count(closed_, piece.origin.exchange) == 0) {
+    Box& box = boxes_[piece.origin.exchange];
+    box.last_use = ++uses_;
+    box.held_depth = Zone{piece.origin.source}.depth();
+    box.held.push_back(std::move(sheet));
+  }
+  drop_excess();
+}
+
+std::optional<int> Mailbox::held_depth(uint64_t exchange) {
+  const std::scoped_lock lock(mutex_);
+  const auto box = boxes_.find(exchange);
+  return box == boxes_.end() || box->second.held.empty() ? std::nullopt
+                                                         : std::optional(box->second.held_depth);
+}
+
+void Mailbox::release(uint64_t exchange, absl::FunctionRef<void(const Piece&)> post) {
+  const std::scoped_lock releasing(releasing_);
+  std::vector<Sheet> held;
+  if (const std::scoped_lock lock(mutex_); boxes_.contains(exchange)) held.swap(boxes_.at(exchange).held);
+  while (!held.empty()) {
+    const std::shared_ptr<const Letter> letter = held.back().read();
+    held.pop_back();
+    if (letter) post(pieces_of(*letter).front());
+  }
+}
+
+void Mailbox::drop_excess() {
   if (!stock_.is_over()) return;
   const std::scoped_lock lock(mutex_);
   while (stock_.is_over() && !boxes_.empty()) drop(std::ranges::min_element(boxes_, {}, kLastUse)->first);

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <cstdint>
@@ -37,6 +38,12 @@ class Mailbox {
   explicit Mailbox(size_t limit_bytes, Disk* disk = nullptr) : stock_{limit_bytes, disk} {}
 
   void add(const Piece& piece);
+  // For a whole block, of an exchange whose owners have yet to be chosen.
+  void hold(const Piece& piece);
+  // Of the sources of those blocks, if there are any.
+  [[nodiscard]] std::optional<int> held_depth(uint64_t exchange);
+  // Hands on the blocks that it holds. No call returns while another is still doing so.
+  void release(uint64_t exchange, absl::FunctionRef<void(const Piece&)> post);
   // All that an exchange will have, whichever its pieces name. Throws Error if it is malformed.
   void add_whole(uint64_t exchange, std::string_view letter);
   // Null unless all are here. They may have entries beyond the claim.
@@ -68,6 +75,8 @@ class Mailbox {
   };
   struct Box {
     std::map<Stretch, std::shared_ptr<Tray>> trays;
+    std::vector<Sheet> held;  // A letter each.
+    int held_depth = 0;
     size_t whole_blocks = 0;  // After add_whole().
     size_t added_bytes = 0;
     uint64_t last_use = 0;
@@ -79,9 +88,11 @@ class Mailbox {
   // With how many levels below it the claim is.
   std::pair<std::shared_ptr<Bin>, int> complete_bin(const Claim& claim);
   void keep_pages();
+  void drop_excess();
   void drop(uint64_t exchange);
 
   Stock stock_;
+  std::mutex releasing_;  // It is taken before the next.
   std::mutex mutex_;
   std::map<uint64_t, Box> boxes_;
   std::deque<uint64_t> closed_;  // The latest.

@@ -34,6 +34,7 @@ class Sheet {
   std::string& bytes() { return *bytes_; }
   // Returns whether it is there now.
   bool move_to_disk();
+  [[nodiscard]] bool is_on_disk() const { return extent_.has_value(); }
   // Null if the disk has damaged it, or there is no room for a copy.
   [[nodiscard]] std::shared_ptr<const std::string> read() const;
 

@@ -5,6 +5,7 @@
 namespace lazuli::table {
 
 void Spares::keep(uint64_t exchange, Zone zone, std::string_view letter) {
+  give_way();
   Sheet sheet(stock_, letter.size());
   sheet.bytes().append(letter);
   if (stock_.is_tight()) sheet.move_to_disk();
@@ -28,8 +29,22 @@ void Spares::forget(uint64_t exchange) {
 }
 
 void Spares::shed() {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   for (auto shelf = shelves_.rbegin(); bytes() > 0 && shelf != shelves_.rend(); ++shelf) shed(shelf->second);
+  lock.unlock();
+  give_way();
+}
+
+void Spares::give_way() {
+  const auto is_crowded = [disk = stock_.disk] {
+    return disk != nullptr && disk->room_bytes() + disk->frozen_bytes() < disk->allowance_bytes() / 2;
+  };
+  if (!is_crowded()) return;
+  const std::scoped_lock lock(mutex_);
+  for (auto shelf = shelves_.begin(); shelf != shelves_.end() && is_crowded();) {
+    std::erase_if(shelf->second, [](const auto& spare) { return spare.second.is_on_disk(); });
+    shelf = shelf->second.empty() ? shelves_.erase(shelf) : std::next(shelf);
+  }
 }
 
 void Spares::shed(Shelf& shelf) {

@@ -27,6 +27,8 @@ class Spares {
   void forget(uint64_t exchange);
   // Moves all to the disk, and drops those for which that fails.
   void shed();
+  // Drops the oldest while the disk is over half full. Mail and spilled data need it more.
+  void give_way();
 
   // In memory.
   [[nodiscard]] size_t bytes() const { return stock_.bytes; }

@@ -110,7 +110,7 @@ data Tidy
   = KeepAll
   | KeepOne
   | Combine (Block -> Block) -- ^ For each block that may have several.
-  | Thin (Block -> Block) -- ^ Only for one that it would shrink by enough to pay.
+  | Thin (Block -> Block) -- ^ Only for one that it would shrink by enough to pay, or that has a hot key.
   | Rewrite (Block -> Block) -- ^ For every block.
 
 repeatsOf :: Tidy -> Repeats
@@ -134,9 +134,15 @@ unite tidy !zone tries = case filter ((> 0) . count) tries of
 
 tidied :: Tidy -> Zone -> Block -> Trie
 tidied (Combine f) zone block | repeatsIn block > 0 = divided zone (f block)
-tidied (Thin f) zone block | 16 * repeatsIn block > countOf block = divided zone (f block)
+tidied (Thin f) zone block | 16 * repeatsIn block > countOf block || hasHotKey block = divided zone (f block)
 tidied (Rewrite f) zone block = divided zone (f block)
 tidied _ _ block = leaf block
+
+-- | All the entries of a hash end in one block, which cannot spill. So no block keeps 16 of them uncombined.
+hasHotKey :: Block -> Bool
+hasHotKey block = repeatsIn block >= 15 && go 8
+  where
+    go !i = i < countOf block && (hashAt block i == hashAt block (i - 8) || go (i + 8))
 
 divided :: Zone -> Block -> Trie
 divided zone block = if weightOf block <= maxWeight zone then leaf block else unite KeepAll zone [leaf block]

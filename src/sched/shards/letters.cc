@@ -61,6 +61,8 @@ void Letters::add_whole(const net::Peer& to, std::string message) {
 }
 
 void Letters::enqueue(Link& link, std::string message) {
+  // No message can hold it. Mail and spares may be lost.
+  if (message.size() + kEnvelopeBytes > net::kMaxMessageBytes) return;
   queued_bytes_ += message.size();
   link.queue.push_back(std::move(message));
   has_news_ = true;

@@ -61,7 +61,7 @@ void ShardCourier::tell_loop() {
 
 // A task that waits here looks stalled, and its node starts another spark. So one that need not ask does not.
 Value ShardCourier::place(Value thunks, uint64_t exchange, table::Role role) {
-  if (!has_peers_ || scheduler_.drops_sparks()) return {};
+  if (!may_spread()) return {};
   const bool are_targets = role == table::Role::kTargets;
   const bool has_plan = are_targets && find_plan(exchange);
   const TaskRecord* task = scheduler_.tasks().held();
@@ -86,11 +86,13 @@ Value ShardCourier::wait_for(const std::optional<table::Claim>& claim, Duration 
 
 Value ShardCourier::post(table::Origin origin, const table::Entries& entries, bool is_last) {
   const std::shared_ptr<OpenExchange> exchange = find(origin.exchange);
-  const ShardPlan::Share everything{{}, self_};
-  table::Entries rest = entries;
-  for (const auto& [stretch, owner] : exchange ? exchange->plan->shares() : std::span(&everything, 1)) {
-    const table::Piece piece{origin, stretch, rest.take_up_to(stretch.last)};
-    owner == self_ ? machine_.tables().mailbox().add(piece) : letters_.add(owner, piece);
+  table::Mailbox& mailbox = machine_.tables().mailbox();
+  const table::Piece whole{origin, {}, entries};
+  machine_.tables().spares().give_way();
+  if (exchange) {
+    distribute(*exchange->plan, whole);
+  } else {
+    may_spread() ? mailbox.hold(whole) : mailbox.add(whole);
   }
   if (is_last && exchange && --exchange->unfinished <= 0) {
     letters_.flush();
@@ -99,6 +101,14 @@ Value ShardCourier::post(table::Origin origin, const table::Entries& entries, bo
     tell_loop();
   }
   return after_posting();
+}
+
+void ShardCourier::distribute(const ShardPlan& plan, const table::Piece& whole) {
+  table::Entries rest = whole.entries;
+  for (const auto& [stretch, owner] : plan.shares()) {
+    const table::Piece piece{whole.origin, stretch, rest.take_up_to(stretch.last)};
+    owner == self_ ? machine_.tables().mailbox().add(piece) : letters_.add(owner, piece);
+  }
 }
 
 Value ShardCourier::after_posting() {
@@ -111,7 +121,9 @@ Value ShardCourier::after_posting() {
 
 // To give up costs about what the sources have taken, since all of them then run again.
 Value ShardCourier::await(const table::Claim& claim) {
-  const std::optional<size_t> arrived = machine_.tables().mailbox().count(claim);
+  table::Mailbox& mailbox = machine_.tables().mailbox();
+  mailbox.release(claim.exchange, [&](const table::Piece& whole) { mailbox.add(whole); });
+  const std::optional<size_t> arrived = mailbox.count(claim);
   if (!arrived || *arrived >= claim.blocks) return {};
   const std::shared_ptr<const OpenExchange> exchange = find(claim.exchange);
   if (!exchange || exchange->plan->share_of(claim.zone).second != self_) return {};
@@ -158,15 +170,17 @@ std::shared_ptr<const ShardPlan> ShardCourier::find_plan(uint64_t exchange) {
 
 // The loop's part.
 
-// Without a plan, the round may be of targets, which wait for what is still here.
+// Targets wait for the letters that are still here.
 void ShardCourier::start(std::span<const Value> thunks, table::Role role, uint64_t exchange,
                          std::shared_ptr<const ShardPlan> plan, Time now) {
-  if (!plan) {
+  const bool are_sources = plan && role != table::Role::kTargets;
+  if (plan) exchanges_[exchange] = std::make_shared<OpenExchange>(exchange, std::move(plan), role, now);
+  if (are_sources) {
+    tasks_.start_sources(thunks, *exchanges_.at(exchange));
+  } else {
     tasks_.start(thunks, role);
-    return letters_.flush();
+    letters_.flush();
   }
-  tasks_.start_sources(
-      thunks, *(exchanges_[exchange] = std::make_shared<OpenExchange>(exchange, std::move(plan), role, now)));
   if (exchanges_.size() > kMaxExchanges)
     exchanges_.erase(
         std::ranges::min_element(exchanges_, {}, [](const auto& each) { return each.second->opened_at; }));
@@ -209,6 +223,7 @@ void ShardCourier::on_message(const net::Peer& from, std::string_view bytes, Tim
       return;
     case ShardMessage::kLetter:
       letters_.open(from, in);
+      machine_.tables().spares().give_way();
       for (const table::Piece& piece : table::pieces_of(in.rest())) machine_.tables().mailbox().add(piece);
       break;
     case ShardMessage::kTaken:
@@ -265,15 +280,24 @@ std::vector<net::Peer> ShardCourier::owners_of(const Round& round, const ShardPl
   return owners;
 }
 
+// For targets whose sources have all run here. A block can be cut only between the shards of its source's
+// depth.
+std::shared_ptr<const ShardPlan> ShardCourier::plan_for_held_mail(const Round& round) {
+  const std::optional<int> depth = machine_.tables().mailbox().held_depth(round.exchange);
+  if (!depth || round.role != table::Role::kTargets) return nullptr;
+  return std::make_shared<const ShardPlan>(self_, owners_.assign(size_t{1} << *depth));
+}
+
 void ShardCourier::begin(const Round& round, Time now) {
   const std::span<const Value> all = round.thunks.get().pointers();
   const std::shared_ptr<const ShardPlan> earlier = find_plan(round.exchange);
   if (!earlier && !policy::spreads({all.size(), round.spark_age, waiting_work_}))
     return machine_.resolve(round.wait.get(), table::kNotYet);
-  const std::vector<net::Peer> owners = owners_of(round, earlier.get());
+  const std::shared_ptr<const ShardPlan> late = earlier ? nullptr : plan_for_held_mail(round);
+  const std::vector<net::Peer> owners = owners_of(round, late ? late.get() : earlier.get());
   const auto plan = round.exchange != 0 && round.role != table::Role::kTargets
                         ? std::make_shared<const ShardPlan>(self_, owners)
-                        : nullptr;
+                        : late;
   ByteWriter head = begin_message(ShardMessage::kAssign);
   head.byte(static_cast<uint8_t>(round.role));
   head.word(plan ? round.exchange : 0);
@@ -293,6 +317,10 @@ void ShardCourier::begin(const Round& round, Time now) {
     counters_.shards_lent += thunks.size();
     links_.send_about_shards(owner, out.take(), net::Priority::kUrgent);
   }
+  // Sources may have run here before the round was worth spreading.
+  if (plan)
+    machine_.tables().mailbox().release(round.exchange,
+                                        [&](const table::Piece& whole) { distribute(*plan, whole); });
   std::vector<Value>& own = shares[self_];
   drop_taken(own);
   start(own, round.role, round.exchange, plan, now);

@@ -95,6 +95,8 @@ class ShardCourier : private table::Courier {
   heap::Handle make_wait();
   Value wait_for(const std::optional<table::Claim>& claim, Duration patience);
   void tell_loop();
+  [[nodiscard]] bool may_spread() const { return has_peers_ && !scheduler_.drops_sparks(); }
+  void distribute(const ShardPlan& plan, const table::Piece& whole);
   Value after_posting();
   // These two give null unless it is open here.
   std::shared_ptr<OpenExchange> find(uint64_t exchange);
@@ -103,6 +105,7 @@ class ShardCourier : private table::Courier {
   void start(std::span<const Value> thunks, table::Role role, uint64_t exchange,
              std::shared_ptr<const ShardPlan> plan, Time now);
   [[nodiscard]] std::vector<net::Peer> owners_of(const Round& round, const ShardPlan* plan) const;
+  std::shared_ptr<const ShardPlan> plan_for_held_mail(const Round& round);
   void begin(const Round& round, Time now);
   void on_assign(const net::Peer& from, ByteReader& in, Time now);
   void on_share(const net::Peer& from, ByteReader& in);
