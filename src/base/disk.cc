@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <spdlog/spdlog.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/vfs.h>
 #include <xxhash.h>
@@ -26,6 +28,16 @@ bool transfer(auto call, const Descriptor& file, auto* data, size_t bytes, size_
     done += count;
   }
   return true;
+}
+
+bool may_pass(int error) { return error == ENOSPC || error == EDQUOT || error == EIO || error == ENOENT; }
+
+Descriptor make_full_file(size_t bytes) {
+  Descriptor file(memfd_create("full disk", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (!file.valid() || ftruncate(file.get(), static_cast<off_t>(bytes)) != 0 ||
+      fcntl(file.get(), F_ADD_SEALS, F_SEAL_WRITE) != 0)
+    return {};
+  return file;
 }
 
 }  // namespace
@@ -55,13 +67,22 @@ bool Disk::Extent::read(char* to) const {
 }
 
 Descriptor Disk::make_file(const std::filesystem::path& folder, size_t allowance_bytes) {
-  if (allowance_bytes == 0) return {};
-  Descriptor file(open(folder.c_str(), O_TMPFILE | O_EXCL | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  struct statfs system{};
   rlimit longest{};
-  if (!file.valid() || fstatfs(file.get(), &system) != 0 || system.f_type == TMPFS_MAGIC ||
-      getrlimit(RLIMIT_FSIZE, &longest) != 0)
-    return {};
+  if (allowance_bytes == 0 || folder.empty() || getrlimit(RLIMIT_FSIZE, &longest) != 0) return {};
+  std::error_code error;
+  if (create_directories(folder, error)) {
+    spdlog::warn("the data folder {} had gone, and has been made again", folder.string());
+    permissions(folder, std::filesystem::perms::owner_all, error);
+  }
+  Descriptor file(open(folder.c_str(), O_TMPFILE | O_EXCL | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file.valid()) {
+    if (!error) error = {errno, std::generic_category()};
+    if (!may_pass(error.value())) return {};
+    spdlog::warn("a job cannot spill to {}: {}", folder.string(), error.message());
+    return make_full_file(std::min(allowance_bytes, longest.rlim_cur));
+  }
+  struct statfs system{};
+  if (fstatfs(file.get(), &system) != 0 || system.f_type == TMPFS_MAGIC) return {};
   const size_t bytes = std::min({allowance_bytes, longest.rlim_cur, system.f_blocks * system.f_bsize});
   if (ftruncate(file.get(), static_cast<off_t>(bytes)) != 0) return {};
   return file;
@@ -82,7 +103,10 @@ std::optional<Disk::Extent> Disk::write(std::string_view bytes) {
   extent.checksum_ = XXH3_64bits(bytes.data(), bytes.size());
   for (const Range& range : extent.ranges_) {
     const size_t count = std::min(range.bytes, bytes.size());
-    if (!transfer(pwrite, file_, bytes.data(), count, range.offset)) return std::nullopt;
+    if (!transfer(pwrite, file_, bytes.data(), count, range.offset)) {
+      ++refusals_;
+      return std::nullopt;
+    }
     bytes.remove_prefix(count);
   }
   return extent;
@@ -99,17 +123,24 @@ std::shared_ptr<void> Disk::freeze() {
           }};
 }
 
-bool Disk::has_spare_room() const {
+bool Disk::has_spare_room(size_t bytes) const {
   struct statfs system{};
-  return fstatfs(file_.get(), &system) == 0 &&
-         system.f_bavail >= std::min(system.f_blocks / kReservedParts, kMostReservedBytes / system.f_bsize);
+  if (fstatfs(file_.get(), &system) != 0) return false;
+  const bool has_no_size = system.f_blocks == 0;
+  return has_no_size ||
+         system.f_bavail >= bytes / system.f_bsize + std::min(system.f_blocks / kReservedParts,
+                                                              kMostReservedBytes / system.f_bsize);
 }
 
 // From the start of the file, so that it grows no more than it must.
 Disk::Ranges Disk::take(size_t bytes) {
   const std::scoped_lock lock(mutex_);
   const bool grows = bytes + (allowance_bytes_ - grown_bytes_) > room_bytes_;
-  if (bytes > room_bytes() || (grows && !has_spare_room())) return {};
+  if (bytes > room_bytes()) return {};
+  if (grows && !has_spare_room(bytes)) {
+    ++refusals_;
+    return {};
+  }
   room_bytes_ -= bytes;
   Ranges ranges;
   while (bytes > 0) {

@@ -49,7 +49,8 @@ class Disk {
     uint64_t checksum_ = 0;
   };
 
-  // For the node. Not valid if the folder cannot hold such a file, or is itself in memory.
+  // For the node, which may have lost the folder. Not valid if that can never hold such a file, or is itself
+  // in memory. If it only cannot just now, the file is one that is always full.
   static Descriptor make_file(const std::filesystem::path& folder, size_t allowance_bytes);
 
   // Without a file, it has no room.
@@ -64,17 +65,21 @@ class Disk {
   [[nodiscard]] size_t room_bytes() const { return is_damaged_ ? 0 : room_bytes_.load(); }
   // What has been freed, but is no room yet.
   [[nodiscard]] size_t frozen_bytes() const { return frozen_bytes_; }
+  // These two are faults, and no doing of the run's. A refusal is of a write that was within the allowance.
+  [[nodiscard]] uint64_t refusals() const { return refusals_; }
+  [[nodiscard]] bool is_damaged() const { return is_damaged_; }
 
  private:
   Ranges take(size_t bytes);
   void give_back(const Ranges& ranges);
   void add_room(Range range);
-  [[nodiscard]] bool has_spare_room() const;
+  [[nodiscard]] bool has_spare_room(size_t bytes) const;
 
   Descriptor file_;
   size_t allowance_bytes_ = 0;
   std::atomic<size_t> room_bytes_ = 0;
   std::atomic<size_t> frozen_bytes_ = 0;
+  std::atomic<uint64_t> refusals_ = 0;
   std::atomic<bool> is_damaged_ = false;  // Then nothing more is written.
   std::mutex mutex_;                      // For the rest.
   std::map<size_t, size_t> free_;         // Bytes by offset. No two touch.

@@ -31,7 +31,8 @@ constexpr Duration kFirstPulse = 50ms;
 constexpr int kPulsesForTrace = 10;
 // Behind a cut link a node stays a member, so the store cannot tell for how long it has been away. Between
 // two of these waits, two runs have waited 30 s for it, which comes to as long as the store would wait.
-constexpr uint32_t kMostWaitsForLinks = 5;
+// So do the runs that wait for a full disk.
+constexpr uint32_t kMostWaits = 5;
 constexpr size_t kMostCauseBytes = 400;
 
 wire::Spec make_spec(const store::RootOrder& order, const code::Executable& executable) {
@@ -272,13 +273,8 @@ void RootJob::on_tree_ended(Time now) {
   tally.mutable_progress()->set_loss(
       code::name_places(ending_->message, executable_).substr(0, kMostCauseBytes));
   store::NodeLink& store = context().store;
-  if (wait_for_room(tally)) return;
-  if (is_troubled(stats)) {
-    const uint32_t troubles = ending_->message == machine::kLoopMessage ? policy::kTroublesOfLoop : 1;
-    if (!is_hindered) tally.mutable_progress()->set_troubles(troubles);
-    store.report(job_, stats, tally.progress());
-    return store.abandon(job_);
-  }
+  const bool is_for_memory = ending_->kind == Ending::Kind::kOutOfMemory;
+  if (is_for_memory ? reprieve(tally, is_hindered) : blame_recovery(tally, is_hindered)) return;
   switch (ending_->kind) {
     case Ending::Kind::kFinished:
       return store.save(job_, stats, render_trace(tally, executable_));
@@ -287,7 +283,6 @@ void RootJob::on_tree_ended(Time now) {
                         render_trace(tally, executable_));
     case Ending::Kind::kClusterError:
     case Ending::Kind::kOutOfMemory:
-      if (give_back(tally)) return;
       return store.fail(job_, store::Blame::kCluster, code::name_places(ending_->message, executable_), stats,
                         render_trace(tally, executable_));
     case Ending::Kind::kLost:
@@ -319,47 +314,68 @@ bool RootJob::is_smaller_than(uint64_t node_bytes) {
          store::uncrowded_bytes(node_bytes, spec().limits().memory_bytes());
 }
 
-bool RootJob::wait_for_room(wire::Tally& tally) {
-  if (ending_.value().kind != Ending::Kind::kOutOfMemory) return false;
+// The one place that decides whether "out of memory" is stored. docs/memory.md has the same rows.
+bool RootJob::reprieve(wire::Tally& tally, bool is_hindered) {
   store::Progress& progress = *tally.mutable_progress();
-  // A job that had no work for other nodes may use what they have free, but does not wait for their jobs.
-  if (was_narrow_) progress.set_crowded_bytes(own_tally().progress().crowded_bytes());
-  // It might have had more beside fewer jobs or other programs, or with its root on a larger node.
-  if (progress.crowded_bytes() == 0) progress.set_crowded_bytes(room_beside_other_programs(tally));
-  if (progress.crowded_bytes() == 0 && is_smaller_than(largest_node_bytes_))
-    progress.set_crowded_bytes(context().settings.memory_limit_bytes);
-  if (progress.crowded_bytes() == 0) return false;
-  progress.set_loss(fmt::format("older jobs, other programs or a small node left it only {} MB",
-                                progress.crowded_bytes() / 1'000'000));
-  context().store.abandon_crowded(job_, tally.stats(), progress);
-  return true;
+  const store::Stats& stats = tally.stats();
+  const auto queue = [&](bool awaits_nodes) {
+    progress.set_awaits_nodes(awaits_nodes);
+    context().store.abandon_crowded(job_, stats, progress);
+    return true;
+  };
+  progress.set_crowded_bytes(crowded_bytes(tally));
+  if (progress.crowded_bytes() > 0) {
+    progress.set_loss(fmt::format("older jobs, other programs or a small node left it only {} MB",
+                                  progress.crowded_bytes() / 1'000'000));
+    return queue(/*awaits_nodes=*/false);
+  }
+  if (store::counter(stats, "disks_damaged") > 0) {
+    progress.set_loss("a node's disk damaged what it had spilled");
+    return start_again(tally);
+  }
+  if (store::counter(stats, "disks_full") > 0 && waits_for_nodes_ < kMostWaits) {
+    progress.set_loss("a node's disk was full");
+    return queue(/*awaits_nodes=*/true);
+  }
+  if (blame_recovery(tally, is_hindered)) return true;
+  if (ask_for_leaner_run(spec(), tally)) {
+    progress.set_is_excused(has_lacked_nodes(stats) || ending_.value().was_crawling);
+    progress.set_was_narrow(!tree().has_spread());
+    return start_again(tally);
+  }
+  // A job that has neither sparked nor searched is not spread to get round a limit of its own.
+  const uint64_t own_bytes = spec().limits().memory_bytes();
+  const bool uses_peers =
+      spec().is_frugal() || own_bytes == 0 || own_bytes > context().settings.memory_limit_bytes;
+  const bool lacks_nodes = (uses_peers && has_lacked_nodes(stats)) || is_smaller_than(usual_.node_bytes());
+  if (lacks_nodes) progress.set_loss("it ran out of memory while nodes were away");
+  return (lacks_nodes || is_excused_ || ending_.value().was_crawling) && queue(/*awaits_nodes=*/true);
 }
 
-bool RootJob::give_back(wire::Tally& tally) {
-  store::NodeLink& store = context().store;
-  const store::Stats& stats = tally.stats();
-  store::Progress& progress = *tally.mutable_progress();
-  const bool is_for_memory = ending_.value().kind == Ending::Kind::kOutOfMemory;
-  if (passed_limit_) return false;
+// It might have had more beside fewer jobs or other programs, or with its root on a larger node.
+uint64_t RootJob::crowded_bytes(const wire::Tally& tally) {
+  // A job that had no work for other nodes may use what they have free, but does not wait for their jobs.
+  if (const uint64_t bytes = (was_narrow_ ? own_tally() : tally).progress().crowded_bytes()) return bytes;
+  if (const uint64_t bytes = room_beside_other_programs(tally)) return bytes;
+  return is_smaller_than(largest_node_bytes_) ? context().settings.memory_limit_bytes : 0;
+}
+
+bool RootJob::blame_recovery(wire::Tally& tally, bool is_hindered) {
+  const Ending& ending = ending_.value();
+  if (is_troubled(tally.stats())) {
+    const uint32_t troubles = ending.message == machine::kLoopMessage ? policy::kTroublesOfLoop : 1;
+    if (!is_hindered) tally.mutable_progress()->set_troubles(troubles);
+    return start_again(tally);
+  }
   // A repair can need more memory than the program does, as when it makes a stream again.
-  if (stats.repairs() > 0) {
-    store.report(job_, stats, progress);
-    store.abandon(job_);
-    return true;
-  }
-  if (!is_for_memory) return false;
-  if (ask_for_leaner_run(spec(), tally)) {
-    progress.set_is_excused(has_lacked_nodes(stats) || ending_->was_crawling);
-    progress.set_was_narrow(!tree().has_spread());
-    store.report(job_, stats, progress);
-    store.abandon(job_);
-    return true;
-  }
-  // A job that has neither sparked nor searched has no use for more nodes.
-  const bool needs_more = is_excused_ || (spec().is_frugal() && has_lacked_nodes(stats));
-  if (!needs_more && !ending_->was_crawling && !is_smaller_than(usual_.node_bytes())) return false;
-  progress.set_awaits_nodes(true);
-  store.abandon_crowded(job_, stats, progress);
+  const bool is_clusters =
+      ending.kind == Ending::Kind::kClusterError || ending.kind == Ending::Kind::kOutOfMemory;
+  return is_clusters && !passed_limit_ && tally.stats().repairs() > 0 && start_again(tally);
+}
+
+bool RootJob::start_again(const wire::Tally& tally) {
+  context().store.report(job_, tally.stats(), tally.progress());
+  context().store.abandon(job_);
   return true;
 }
 
@@ -370,7 +386,7 @@ void RootJob::count_members(size_t members) {
 
 bool RootJob::has_lacked_nodes(const store::Stats& stats) const {
   return has_lacked_members_ ||
-         (store::counter(stats, "unanswered_deposits") > 0 && waits_for_nodes_ < kMostWaitsForLinks);
+         (store::counter(stats, "unanswered_deposits") > 0 && waits_for_nodes_ < kMostWaits);
 }
 
 void RootJob::explain_losses(store::Stats& stats) const {

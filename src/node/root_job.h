@@ -44,10 +44,13 @@ class RootJob : public Job {
   void on_ending(const Ending& ending, Time now) override;
   void on_tree_ended(Time now) override;
   bool is_smaller_than(uint64_t node_bytes);
-  // Returns whether it has gone back to the queue, since it may have more memory later.
-  bool wait_for_room(wire::Tally& tally);
-  // Returns false if the job is to fail.
-  bool give_back(wire::Tally& tally);
+  // These three return whether they have given the job back. The first is for a run that ended for memory,
+  // and the second looks at its snapshot and its repairs.
+  bool reprieve(wire::Tally& tally, bool is_hindered);
+  bool blame_recovery(wire::Tally& tally, bool is_hindered);
+  bool start_again(const wire::Tally& tally);
+  // The room that it had, if it may have more later, and otherwise 0.
+  uint64_t crowded_bytes(const wire::Tally& tally);
   // Returns when to call it again.
   Time direct_snapshots(Time now);
   // Whether the run has ended in a way that its snapshot may be to blame for. See Note [Troubles].

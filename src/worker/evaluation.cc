@@ -39,6 +39,7 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
     : context_(context),
       timeline_(timeline),
       limit_bytes_(limit_of(spec, context.settings)),
+      is_limit_own_(spec.limits().memory_bytes() == limit_bytes_),
       room_bytes_(limit_bytes_),
       now_(now),
       code_(code_of(spec)),
@@ -70,7 +71,7 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
       top_sparks_(machine_.heap()),
       is_root_(root == context.node.self()) {
   // A job that sets its own limit wants a leak to end there, and most leaks are of thunks.
-  if (spec.limits().memory_bytes() == limit_bytes_) {
+  if (is_limit_own_) {
     guard_.spiller().leave_thunks();
   } else if (is_root_ && context.settings.has_peers) {
     guard_.spiller().let_recruit();
@@ -100,6 +101,11 @@ void Evaluation::set_roster(const sched::Roster& roster, const std::optional<net
   const size_t above = roster.place_of(context_.node.self()).value_or(0);
   if (above == 0 || nodes_ <= context_.settings.large_job_nodes) return;
   global_heap_.set_parent(roster.at(roster.present_parent(above)));
+}
+
+void Evaluation::set_looks_for_spare(bool looks) {
+  looks_for_spare_ = looks;
+  if (looks && !is_limit_own_) guard_.spiller().let_recruit();
 }
 
 void Evaluation::start_root(Header entry) {

@@ -53,8 +53,8 @@ class Evaluation : public Work,
   std::string take_output();
   // What other jobs leave it of the node's memory.
   void set_room(size_t bytes) { room_bytes_ = std::min(bytes, limit_bytes_); }
-  // While it is set, has_spare() is kept up to date.
-  void set_looks_for_spare(bool looks) { looks_for_spare_ = looks; }
+  // While it is set, has_spare() is kept up to date. It is set once the cluster has other nodes.
+  void set_looks_for_spare(bool looks);
   [[nodiscard]] bool has_spare() const { return has_spare_; }
   // Takes no more work from other nodes.
   void drain();
@@ -184,6 +184,7 @@ class Evaluation : public Work,
   const Context& context_;
   Timeline& timeline_;
   size_t limit_bytes_;
+  bool is_limit_own_;  // The job has asked for it.
   std::atomic<size_t> room_bytes_;
   size_t nodes_ = 1;
   Time now_;

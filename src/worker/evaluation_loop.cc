@@ -172,7 +172,9 @@ void Evaluation::attend(Time& now) {
       scheduler_.settle(now_);
       const bool was_waiting = guard_.is_waiting();
       guard_.step(room_bytes_, now_);
-      if (guard_.is_waiting() && !was_waiting) next_graph_step_ = kAtOnce;
+      if (guard_.is_waiting())
+        next_graph_step_ =
+            was_waiting ? std::min(next_graph_step_, now_ + sched::MemoryGuard::kWaitStep) : kAtOnce;
     });
   }
   if (ending_) return;

@@ -103,6 +103,8 @@ void Evaluation::count(wire::Tally& tally) {
   more("deposited_bytes", graph.deposited_bytes);
   more("short_offers", graph.short_offers);
   more("unanswered_deposits", guard_.unanswered_deposits());
+  more("disks_full", guard_.has_lacked_disk() ? 1 : 0);
+  more("disks_damaged", context_.disk.is_damaged() ? 1 : 0);
   more("holds_dropped", graph.holds_dropped);
   const graph::Sizes sizes = global_heap_.sizes();
   more("live_bytes", live_bytes);

@@ -33,8 +33,9 @@ net::Address Cluster::address(size_t node) const {
           static_cast<uint16_t>(9000 + node % options_.nodes_per_machine)};
 }
 
-void Cluster::start_node(size_t node) {
+void Cluster::start_node(size_t node, size_t memory_limit_bytes) {
   node::Settings settings = options_.settings;
+  if (memory_limit_bytes > 0) settings.memory_limit_bytes = memory_limit_bytes;
   settings.name = fmt::format("node{}", node);
   if (node < options_.evaluators.size()) settings.evaluators = options_.evaluators[node];
   if (!settings.snapshots.vault.is_shared) settings.snapshots.vault.folder /= settings.name;

@@ -32,8 +32,8 @@ class Cluster {
   Cluster(uint64_t seed, ClusterOptions options, const Program& program);
 
   [[nodiscard]] net::Address address(size_t node) const;
-  // A new incarnation.
-  void start_node(size_t node);
+  // A new incarnation, with the usual memory unless it is given some.
+  void start_node(size_t node, size_t memory_limit_bytes = 0);
   // Null if it is dead.
   SimNode* node(size_t node);
   // Those of the runs that it is evaluating.

@@ -316,7 +316,7 @@ std::string_view Scenario::harm(size_t victim, size_t other) {
       network.crash(address);
       return cluster_.start_node(victim), "crashes and restarts at once";
     case 11:
-      for (const SimWorker* worker : cluster_.node(victim)->workers())
+      for (SimWorker* worker : cluster_.node(victim)->workers())
         below(2) == 0 ? worker->fill_disk() : worker->damage_disk();
       return shed(victim), "sheds, and its disk fails";
     case 12:

@@ -10,7 +10,7 @@ namespace {
 
 int make_disk_file(size_t bytes) {
   if (bytes == 0) return -1;
-  const int file = memfd_create("disk", MFD_ALLOW_SEALING);
+  const int file = memfd_create("disk", 0);
   LAZULI_CHECK(ftruncate(file, static_cast<off_t>(bytes)) == 0);
   return file;
 }
@@ -34,7 +34,16 @@ void SimWorker::crash() {
   host_.wake_node();
 }
 
-void SimWorker::fill_disk() const { fcntl(disk_file_, F_ADD_SEALS, F_SEAL_WRITE); }
+void SimWorker::fill_disk() {
+  if (disk_file_ < 0 || writable_file_.valid()) return;
+  writable_file_ = Descriptor(dup(disk_file_));
+  const Descriptor readable(open(fmt::format("/proc/self/fd/{}", disk_file_).c_str(), O_RDONLY | O_CLOEXEC));
+  LAZULI_CHECK(dup2(readable.get(), disk_file_) == disk_file_);
+}
+
+void SimWorker::free_disk() {
+  LAZULI_CHECK(dup2(std::exchange(writable_file_, {}).get(), disk_file_) == disk_file_);
+}
 
 void SimWorker::damage_disk() const {
   fallocate(disk_file_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0,

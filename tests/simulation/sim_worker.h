@@ -23,8 +23,9 @@ class SimWorker : public node::WorkerLink, private worker::Seam {
   worker::Cores& cores() { return cores_; }
   // It does nothing more.
   void crash();
-  // Every write fails from now on.
-  void fill_disk() const;
+  // Between these two, every write fails.
+  void fill_disk();
+  void free_disk();
   // What has been written so far becomes zeros.
   void damage_disk() const;
 
@@ -58,6 +59,7 @@ class SimWorker : public node::WorkerLink, private worker::Seam {
   net::Peer self_;
   int disk_file_;
   Disk disk_{Descriptor(disk_file_)};
+  Descriptor writable_file_;  // While the disk is full.
   worker::Grant grant_;
   worker::Cores cores_;
   std::deque<wire::Notice> notices_;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "machine/spill/bales.h"
 #include "simulation/known_bug.h"
 #include "simulation/scratch_vault.h"
 #include "simulation/trial.h"
@@ -38,6 +39,15 @@ class Spilling : public testing::Test {
   }
   double counter(const char* name) { return store::counter(cluster_->status().stats(), name); }
   uint64_t later_runs() { return simulation::later_runs(cluster_->status().stats()); }
+  std::string log() { return cluster_->status().stats().log(); }
+  // For every run that the node has meanwhile.
+  void keep_disk_full(size_t node, Duration time) {
+    cluster_->run_until_answered(cluster_->network().now() + time, [&] {
+      for (SimWorker* worker : cluster_->node(node)->workers()) worker->fill_disk();
+      return false;
+    });
+    for (SimWorker* worker : cluster_->node(node)->workers()) worker->free_disk();
+  }
   // Runs until it has spilled so much.
   SimWorker* find_root_after(size_t bytes) {
     SimWorker* root = nullptr;
@@ -146,6 +156,118 @@ TEST_F(Spilling, ADamagedDiskCostsALaterRun) {
   root_after(4 * kMiB).damage_disk();
   expect_right_answer();
   EXPECT_EQ(later_runs(), 1);
+}
+
+TEST_F(Spilling, DamageThatNoTaskMeetsDoesNotFailTheJobForMemory) {
+  start(1, 16 * kMiB, {"4000"}, "Slots.hs");
+  root_after(kMiB).damage_disk();
+  expect_right_answer();
+  EXPECT_EQ(later_runs(), 1);
+  EXPECT_THAT(log(), HasSubstr("disk damaged"));
+}
+
+TEST_F(Spilling, AJobWaitsForADiskThatIsFullForAMoment) {
+  start(1, 16 * kMiB, {"forM", "350", "2"});
+  SimWorker& root = root_after(kMiB);
+  root.fill_disk();
+  cluster_->network().run_for(20s);
+  ASSERT_THAT(cluster_->node(0)->workers(), testing::ElementsAre(&root));
+  root.free_disk();
+  expect_right_answer();
+  EXPECT_EQ(later_runs(), 0);
+  EXPECT_THAT(log(), HasSubstr("disk is too full"));
+}
+
+TEST_F(Spilling, AJobOutlastsADiskThatIsFullForMinutes) {
+  start(1, 16 * kMiB, {"forM", "350", "2"});
+  keep_disk_full(0, 3min);
+  expect_right_answer();
+  EXPECT_THAT(log(), HasSubstr("disk was full"));
+}
+
+TEST_F(Spilling, SoItDoesIfThatIsAPeers) {
+  start(2, 3 * kMiB, {"forM", "300", "2"});
+  root_after(0);
+  keep_disk_full(1 - cluster_->root().value_or(0), 20s);
+  expect_right_answer();
+}
+
+TEST_F(Spilling, AJobWhoseDiskStaysFullFailsAndSaysSo) {
+  start(1, 16 * kMiB, {"forM", "350", "2"});
+  keep_disk_full(0, 10min);
+  EXPECT_THAT(cluster_->answer().error, HasSubstr("disk stayed full"));
+}
+
+TEST_F(Spilling, AJobWithoutSparksWaitsForAPeerThatIsAway) {
+  start(2, 3 * kMiB, {"forM", "300", "2"});
+  root_after(0);
+  const net::Address peer = cluster_->address(1 - cluster_->root().value_or(0));
+  cluster_->network().pause(peer);
+  cluster_->network().run_for(1min);
+  cluster_->network().resume(peer);
+  expect_right_answer();
+}
+
+TEST_F(Spilling, AJobWithoutSparksUsesAPeerThatJoinsAfterItsStart) {
+  start(1, 3 * kMiB, {"forM", "300", "2"});
+  root_after(0);
+  cluster_->start_node(1);
+  expect_right_answer();
+  EXPECT_EQ(later_runs(), 0);
+}
+
+// Each array has 2.4 MB. The root asks its peers in any order.
+TEST_F(Spilling, ASmallNodeTakesNoArrayThatItCouldNotGiveBack) {
+  memory_bytes_ = 16 * kMiB;
+  start(2, 8 * kMiB, {"12", "1200"}, "Slabs.hs");
+  cluster_->run_until_answered(kNever, [&] { return cluster_->root().has_value(); });
+  for (size_t node = 2; node < 6; ++node) cluster_->start_node(node, 2 * kMiB);
+  expect_right_answer();
+  EXPECT_GT(counter("deposited_bytes"), 0);
+}
+
+// As it is while a forked child writes a snapshot.
+TEST_F(Spilling, AJobGoesOnAsSoonAsItsDiskThaws) {
+  start(1, 10 * kMiB, {"forM", "350", "3"});
+  std::shared_ptr<void> freeze = root_after(kMiB).evaluation()->machine().bales().cellar().disk().freeze();
+  ASSERT_FALSE(cluster_->run_until_answered(cluster_->network().now() + 1min));
+  freeze.reset();
+  EXPECT_TRUE(cluster_->run_until_answered(cluster_->network().now() + 1min));
+}
+
+using Exchanges = Spilling;
+
+// It is spread once its spark is half a second old.
+TEST_F(Exchanges, OneThatIsSpreadAfterItsFirstSourcesLosesNoMail) {
+  memory_bytes_ = 256 * kMiB;
+  start(3, 0, {"sparked", "30"}, "Exchanges.hs");
+  expect_right_answer();
+  EXPECT_GT(counter("table_shards_lent"), 0);
+  EXPECT_EQ(counter("table_mail_missed"), 0);
+}
+
+TEST_F(Exchanges, NorDoesOneOfWhichOnlyTheTargetsAreSpread) {
+  memory_bytes_ = 512 * kMiB;
+  slice_ = 10us;
+  start(3, 0, {"widened", "120"}, "Exchanges.hs");
+  expect_right_answer();
+  EXPECT_GT(counter("table_shards_lent"), 0);
+  EXPECT_EQ(counter("table_mail_missed"), 0);
+}
+
+TEST_F(Exchanges, ThePairsOfOneKeyNeedNotFitANode) {
+  memory_bytes_ = 16 * kMiB;
+  slice_ = 10us;
+  start(1, 1024 * kMiB, {"hot", "250000"}, "Exchanges.hs");
+  expect_right_answer();
+}
+
+TEST_F(Exchanges, OldSparesDoNotFillTheDisk) {
+  memory_bytes_ = 8 * kMiB;
+  slice_ = 10us;
+  start(3, 16 * kMiB, {"merged", "100"}, "Exchanges.hs");
+  expect_right_answer();
+  EXPECT_EQ(later_runs(), 0);
 }
 
 TEST_F(Spilling, ASnapshotHasWhatIsOnDisksAndPeers) {

@@ -189,7 +189,9 @@ bool Demands::advance(Id id) {
     demand.ahead.reset();
     // A keeper answers with a copy, and its heap does not grow.
     if (machine::is_receipt(value)) {
-      demand.value.set(tables_.machine.bales().read(value));
+      if (tables_.heap.old_bytes() > tables_.heap.statistics().live_bytes + tables_.heap.limit_bytes())
+        tables_.heap.collect(true);
+      demand.value.set(tables_.machine.bales().read(demand.value.get()));
       demand.plan.is_deposit = true;
       continue;
     }

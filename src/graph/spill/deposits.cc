@@ -76,6 +76,9 @@ void Deposits::on_item(ByteReader& in, PeerId from) {
       return;
     case Kind::Kept:
       return on_answer(from, serial, tables_.links.read_address(in, from));
+    case Kind::Hindered:
+      has_missed_peer_ = true;
+      [[fallthrough]];
     case Kind::Refused:
       return on_answer(from, serial, {});
   }
@@ -85,6 +88,8 @@ void Deposits::on_item(ByteReader& in, PeerId from) {
 bool Deposits::try_keep(PeerId from, uint64_t serial, std::string_view put) {
   ByteReader in(put);
   const size_t weight_bytes = in.varint();
+  // It goes back by way of this node's heap.
+  if (in.rest().size() + 2 * sizeof(Value) > tables_.heap.limit_bytes()) return false;
   const bool fits_memory = tables_.heap.old_bytes() + bales_.held_bytes() + weight_bytes <= ceiling_bytes_;
   if (!fits_memory && cellar_.disk_room_bytes() < weight_bytes) return false;
   const Value receipt = cellar_.store_packed(in.rest(), weight_bytes);
@@ -175,10 +180,11 @@ void Deposits::step() {
   if (tables_.drop_unneeded) std::exchange(tables_.drop_unneeded, nullptr)();
   tables_.heap.collect(true);
   for (const Put& put : std::exchange(put_off_, {})) {
+    const uint64_t refusals = cellar_.disk().refusals();
     if (try_keep(put.from, put.serial, put.bytes)) continue;
     ++tables_.counters.short_offers;
     ByteWriter& out = tables_.links.add(put.from, Item::Deposit);
-    out.byte(static_cast<uint8_t>(Kind::Refused));
+    out.byte(static_cast<uint8_t>(cellar_.disk().refusals() == refusals ? Kind::Refused : Kind::Hindered));
     out.varint(put.serial);
   }
 }

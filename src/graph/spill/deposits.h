@@ -32,7 +32,7 @@ class Deposits {
   // Offers the loose lots to the candidates in turn. Does nothing unless it is idle. If it `insists`, it asks
   // those that are suspected too, last. A peer that is back, and idle, gives no other sign.
   void start(std::vector<PeerId> candidates, bool insists);
-  // Whether the last deposit went without some candidate's answer.
+  // Whether the last deposit went without some candidate's answer, or its disk.
   [[nodiscard]] bool has_missed_peer() const { return has_missed_peer_; }
   [[nodiscard]] bool is_idle() const { return peer_ == kNoPeer; }
   // This node takes from others until its heap and its loose lots are so large, and then while its disk has
@@ -49,7 +49,7 @@ class Deposits {
   void step();
 
  private:
-  enum class Kind : uint8_t { Put, Kept, Refused };
+  enum class Kind : uint8_t { Put, Kept, Refused, Hindered };  // The last is refused for a full disk.
 
   struct Put {
     PeerId from = kNoPeer;

@@ -246,7 +246,8 @@ void MemoryGuard::relieve(size_t limit_bytes, Time now) {
       (is_cramped && needs_copies() && used_bytes() > retry_bytes) ||
       (is_overfull(limit_bytes) && used_bytes() > (puts_off_spilling_ ? limit_bytes : retry_bytes));
   const bool is_unfinished = before_bytes && spiller_.can_go_on() && used_bytes() > limit_bytes / 8 * 5;
-  if (!is_stuck && spiller_.has_outlet() && (is_due || is_unfinished)) spill(0, limit_bytes, now);
+  const bool may_help = spiller_.take_wait_for_disk() || !is_stuck;
+  if (may_help && spiller_.has_outlet() && (is_due || is_unfinished)) spill(0, limit_bytes, now);
   if (!is_waiting() && used_bytes() > limit_bytes && spiller_.insist(now)) spilled_from_bytes_ = used_bytes();
   if (!is_waiting() && used_bytes() > limit_bytes) make_room(limit_bytes, now);
 }
@@ -280,6 +281,7 @@ void MemoryGuard::make_room(size_t limit_bytes, Time now) {
   collect(now);
   if (used_bytes() <= limit_bytes) return;
   if (global_heap_.has_deposit_missed_peer()) ++unanswered_deposits_;
+  has_lacked_disk_ = has_lacked_disk();
   Tasks& tasks = scheduler_.tasks();
   const uint64_t large_bytes = limit_bytes / 32;
   std::vector<TaskRecord*> suspects = tasks.victims(large_bytes);

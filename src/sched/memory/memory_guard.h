@@ -69,12 +69,16 @@ class MemoryGuard {
   void step(size_t limit_bytes, Time now);
 
   // Whether tasks must wait for memory to be freed. The global heap has work to do when this begins.
+  // Nothing tells of its end, so step() must come every kWaitStep meanwhile.
+  static constexpr Duration kWaitStep = 20ms;
   [[nodiscard]] bool is_waiting() const { return is_held_ || awaits_census_ || spilled_from_bytes_; }
   // Live data as of the last major collection, and stacks.
   [[nodiscard]] size_t used_bytes() const;
   [[nodiscard]] uint64_t evictions() const { return evictions_; }
   // How often it has had to do without a member that might have taken a deposit.
   [[nodiscard]] uint64_t unanswered_deposits() const { return unanswered_deposits_; }
+  // Whether it has had to do without a part of its allowance, since the disk was full.
+  [[nodiscard]] bool has_lacked_disk() const { return has_lacked_disk_ || spiller_.is_disk_full(); }
 
  private:
   static constexpr int kMostVainReliefs = 16;
@@ -123,6 +127,7 @@ class MemoryGuard {
   uint64_t collections_ = 0;
   uint64_t evictions_ = 0;
   uint64_t unanswered_deposits_ = 0;
+  bool has_lacked_disk_ = false;
   size_t held_bytes_ = 0;   // At the last check.
   size_t stack_bytes_ = 0;  // Of those.
   size_t shed_bytes_ = 0;   // What that check took off it.

@@ -15,12 +15,15 @@ constexpr size_t kCandidates = 32;
 // For one that is a member and does not answer. A cut link can last, and the job may fit in some other way.
 // If it does not, it starts again: see Note [Nodes that are away].
 constexpr Duration kPatience = 30s;
+constexpr Duration kPatienceWithDisk = 50s;
+constexpr Duration kRetryInterval = 250ms;
 
 }  // namespace
 
 void Spiller::set_peers(const std::vector<net::Peer>& peers, uint64_t seed) {
   random_.seed(seed);
   may_recruit_ = false;
+  has_roster_ = true;
   candidates_.clear();
   const size_t count = std::min(peers.size(), kCandidates);
   for (size_t i = 1; i <= count; ++i) candidates_.push_back(peers[i * (peers.size() + 1) / (count + 1) - 1]);
@@ -72,6 +75,7 @@ void Spiller::spill(size_t spare_bytes, bool keeps_copies, absl::FunctionRef<boo
   global_heap_.bale([&]() -> std::optional<machine::BalingPlan> {
     if (!is_needed()) return std::nullopt;
     before_bytes = heap.statistics().live_bytes;
+    refusals_ = bales.cellar().disk().refusals();
     bales.cellar().tidy();
     return plan(spare_bytes);
   });
@@ -103,19 +107,29 @@ void Spiller::deposit(bool insists, Time now) {
 
 bool Spiller::is_busy(Time now) {
   if (owes_deposit_) deposit(/*insists=*/false, now);
-  return owes_deposit_ || global_heap_.is_depositing();
+  if (insists_at_ && now >= *insists_at_) {
+    insists_at_.reset();
+    deposit(/*insists=*/true, now);
+  }
+  return owes_deposit_ || insists_at_ || global_heap_.is_depositing();
 }
 
-// A peer that is away for a moment may cost time, but not the run.
+bool Spiller::is_disk_full() const { return machine_.bales().cellar().disk().refusals() != refusals_; }
+
+// A peer that is away for a moment, or a disk that is full, may cost time, but not the run.
 bool Spiller::insist(Time now) {
-  if (!global_heap_.has_deposit_missed_peer()) return false;
-  if (!patient_until_) patient_until_ = now + kPatience;
-  if (now < *patient_until_) deposit(/*insists=*/true, now);
-  return is_busy(now);
+  if (!global_heap_.has_deposit_missed_peer() && !is_disk_full()) return false;
+  if (!patient_until_) patient_until_ = now + (is_disk_full() ? kPatienceWithDisk : kPatience);
+  if (now >= *patient_until_) return is_busy(now);
+  insists_at_ = now + kRetryInterval;
+  has_waited_for_disk_ = is_disk_full();
+  return true;
 }
 
 std::string_view Spiller::take_warning() {
   constexpr int kRounds = 16;
+  if (has_waited_for_disk_ && !std::exchange(has_named_disk_, true))
+    return "lazuli: the job waits, since a node's disk is too full for what it must spill\n";
   if (scattered_rounds_ < kRounds || std::exchange(has_warned_, true)) return {};
   return "lazuli: the job is slow, since it reads in no order from more data than one node's memory holds\n";
 }
@@ -123,6 +137,10 @@ std::string_view Spiller::take_warning() {
 std::string Spiller::explain() const {
   machine::Cellar& cellar = machine_.bales().cellar();
   const size_t allowance_bytes = cellar.disk().allowance_bytes();
+  if (is_disk_full())
+    return fmt::format(
+        "\n  That node's disk stayed full, and took only {} MiB of the {} MiB that --node-disk allows",
+        cellar.disk_bytes() >> 20, allowance_bytes >> 20);
   if (allowance_bytes == 0 || (cellar.loose_bytes() == 0 && has_disk_for(allowance_bytes / 2))) return {};
   return fmt::format("\n  It had {} MiB more on that node's disk, where --node-disk allows {} MiB",
                      cellar.disk_bytes() >> 20, allowance_bytes >> 20);

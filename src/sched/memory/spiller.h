@@ -9,6 +9,7 @@
 #include <optional>
 #include <random>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "graph/global_heap.h"
@@ -25,7 +26,7 @@ class Spiller {
   void set_peers(const std::vector<net::Peer>& peers, uint64_t seed);
   void leave_thunks() { takes_thunks_ = false; }
   // For a root, which has none until it asks.
-  void let_recruit() { may_recruit_ = true; }
+  void let_recruit() { may_recruit_ = !has_roster_; }
   [[nodiscard]] bool wants_peers() const { return may_recruit_ && patient_until_; }
 
   // Whether bales would have somewhere to go.
@@ -42,12 +43,17 @@ class Spiller {
   [[nodiscard]] bool was_mostly_copies() const { return was_mostly_copies_; }
   // Whether tasks must wait for other nodes to take bales.
   [[nodiscard]] bool is_busy(Time now);
-  // Asks again those that have not answered, unless they have had their time. Returns whether it is busy.
+  // Soon tries again a disk that was full and peers that have not answered, unless they have had their time.
+  // Returns whether it is busy.
   bool insist(Time now);
+  // Whether its last wait was for the disk, so that a round is worth another try.
+  bool take_wait_for_disk() { return std::exchange(has_waited_for_disk_, false); }
+  // Whether the file system has refused anything since the last round began.
+  [[nodiscard]] bool is_disk_full() const;
   void on_relief() { patient_until_.reset(); }
   // For the message of a run that ends for memory: lines about the disk, or none.
   [[nodiscard]] std::string explain() const;
-  // A line for the job's log, once, if look-ups keep missing.
+  // A line for the job's log, once, if look-ups keep missing, or the disk is full.
   std::string_view take_warning();
 
  private:
@@ -60,14 +66,19 @@ class Spiller {
   std::minstd_rand random_;
   bool takes_thunks_ = true;
   bool may_recruit_ = false;
+  bool has_roster_ = false;
   bool owes_deposit_ = false;
+  std::optional<Time> insists_at_;
+  bool has_waited_for_disk_ = false;
+  bool has_named_disk_ = false;  // In the log.
   bool was_mostly_copies_ = false;
   bool was_cut_short_ = false;
-  std::optional<Time> patient_until_;  // With nodes that do not answer.
+  std::optional<Time> patient_until_;  // With nodes that do not answer, or a full disk.
   size_t bale_bytes_ = SIZE_MAX;
   int scattered_rounds_ = 0;  // In a row.
   bool has_warned_ = false;
-  // These two are as of the last round.
+  // These three are as of the last round.
+  uint64_t refusals_ = 0;
   uint64_t opened_bytes_ = 0;
   uint64_t scanned_bytes_ = 0;
 };

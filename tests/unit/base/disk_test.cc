@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <random>
 
@@ -72,8 +73,17 @@ TEST_F(SmallDisk, WhatIsFreedWhileItIsFrozenIsNotOverwritten) {
 }
 
 TEST(Disk, WithoutAFolderItHasNoRoom) {
-  Disk disk(Disk::make_file("/no/such/folder", kAllowanceBytes));
+  Disk disk(Disk::make_file("/dev/null/folder", kAllowanceBytes));
   EXPECT_FALSE(disk.write("some bytes"));
+}
+
+TEST(Disk, AFolderThatHasGoneIsMadeAgain) {
+  const std::filesystem::path top = std::filesystem::current_path() / ("disk-" + std::to_string(getpid()));
+  if (!Disk::make_file(top.parent_path(), 1 << 20).valid())
+    GTEST_SKIP() << "this file system takes no spill file";
+  const bool has_file = Disk::make_file(top / "node", 1 << 20).valid();
+  std::filesystem::remove_all(top);
+  EXPECT_TRUE(has_file);
 }
 
 }  // namespace
