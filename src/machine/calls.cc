@@ -16,8 +16,6 @@ namespace lazuli::machine {
 namespace {
 
 constexpr size_t kOutputBytesPerRun = size_t{256} << 10;
-constexpr Duration kOperationWait = 2ms;
-constexpr Duration kOperationPoll = 50us;
 
 constinit thread_local Evaluator* running = nullptr;
 
@@ -244,11 +242,9 @@ Reply handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b) noexcept 
         return self.stop(Outcome::Kind::Yielded, self.task->allocation.operand);
       try {
         return run_primitive(heap_, static_cast<Primitive>(call), a, b);
-      } catch (LongOperation& operation) {
-        self.task->operation = std::move(operation.work);
-        self.task->finish_operation = operation.finish;
+      } catch (const LongOperation& operation) {
         self.task->allocation = Allocation::of_long(heap_, static_cast<Primitive>(call), a, b);
-        return self.stop(Outcome::Kind::Yielded, self.task->allocation.operand);
+        return begin_operation(self, *self.task, operation);
       }
   }
 }
@@ -265,26 +261,8 @@ std::optional<uint64_t> Machine::allocate_now(Evaluator& self, Task& task) {
   task.allocation.operand = task.value;
   try {
     return task.allocation.make(heap_);
-  } catch (LongOperation& operation) {
-    task.operation = std::move(operation.work);
-    task.finish_operation = operation.finish;
-    return self.stop(Outcome::Kind::Yielded, task.value);
-  } catch (const heap::OutOfMemory& error) {
-    return self.stop(Outcome::Kind::Failed, make_failure(heap_, Reason::Memory, error.what()));
-  }
-}
-
-// The wait counts as the task's running time, so its job pays for the operation.
-std::optional<uint64_t> Machine::await_operation(Evaluator& self, Task& task) {
-  try {
-    const Duration step = evaluators_.size() == 1 ? kOperationWait : kOperationPoll;
-    std::optional<std::string> bytes;
-    for (const Time end = now() + kOperationWait;
-         !bytes && now() < end && !heap_.should_stop() && !task.has_requests;)
-      bytes = task.operation->wait(step);
-    if (!bytes) return self.stop(Outcome::Kind::Yielded, task.value);
-    task.operation.reset();
-    return task.finish_operation(heap_, *bytes);
+  } catch (const LongOperation& operation) {
+    return begin_operation(self, task, operation);
   } catch (const heap::OutOfMemory& error) {
     return self.stop(Outcome::Kind::Failed, make_failure(heap_, Reason::Memory, error.what()));
   }

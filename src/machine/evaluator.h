@@ -84,6 +84,7 @@ struct alignas(128) Evaluator {
   Task* task = nullptr;  // Null if there has been none since the last collection.
   Goals* goals = nullptr;
   bool must_yield = false;
+  bool is_needed = true;
   bool yields_at_spark = false;
   bool is_sampled = false;
   bool was_interrupted = false;

@@ -128,15 +128,10 @@ bool is_long(const heap::Heap& heap, uint64_t nanoseconds) {
 // One of this cost must end when its job does. After a fork, every page that malloc gave faults once more.
 constexpr uint64_t kHugeNanoseconds = 2'000'000'000;
 
-// GMP's working space is outside the heap. So operations take turns if together they could fill the node.
-[[noreturn]] void set_aside(const heap::Heap& heap, size_t limbs, uint64_t nanoseconds,
-                            SideWork::Compute compute, LongOperation::Finish finish) {
+[[noreturn]] void set_aside(size_t limbs, uint64_t nanoseconds, std::function<SideWork::Compute()> prepare,
+                            LongOperation::Finish finish) {
   constexpr size_t kSpaceBytesPerLimb = 8 * sizeof(mp_limb_t);
-  if (limbs * kSpaceBytesPerLimb * heap.evaluators() > heap.limit_bytes() / 2)
-    compute = SideWork::in_turn(std::move(compute));
-  throw LongOperation{nanoseconds > kHugeNanoseconds ? SideWork::in_process(compute)
-                                                     : SideWork::in_thread(std::move(compute)),
-                      finish};
+  throw LongOperation{std::move(prepare), finish, limbs * kSpaceBytesPerLimb, nanoseconds > kHugeNanoseconds};
 }
 
 uint64_t binary(heap::Heap& heap, Primitive primitive, void (*operation)(mpz_ptr, mpz_srcptr, mpz_srcptr),
@@ -145,13 +140,15 @@ uint64_t binary(heap::Heap& heap, Primitive primitive, void (*operation)(mpz_ptr
   const Operand right(b);
   check_size(heap, (left.limbs() + right.limbs()) * GMP_LIMB_BITS);
   if (const uint64_t cost = cost_of(primitive, left.limbs(), right.limbs()); is_long(heap, cost)) {
-    auto compute = [operation, x = to_bytes(left.get()), y = to_bytes(right.get())] {
-      mpz_t x_view;
-      mpz_t y_view;
-      operation(scratch(), view_of(x, x_view), view_of(y, y_view));
-      return to_bytes(scratch());
+    const auto prepare = [=] {
+      return [operation, x = to_bytes(Operand(a).get()), y = to_bytes(Operand(b).get())] {
+        mpz_t x_view;
+        mpz_t y_view;
+        operation(scratch(), view_of(x, x_view), view_of(y, y_view));
+        return to_bytes(scratch());
+      };
     };
-    set_aside(heap, left.limbs() + right.limbs(), cost, std::move(compute), from_bytes);
+    set_aside(left.limbs() + right.limbs(), cost, prepare, from_bytes);
   }
   operation(scratch(), left.get(), right.get());
   return store(heap, scratch());
@@ -190,14 +187,17 @@ std::string to_digits(mpz_srcptr number) {
   return text;
 }
 
-uint64_t show(heap::Heap& heap, const Operand& number) {
+uint64_t show(heap::Heap& heap, uint64_t a) {
+  const Operand number(a);
   const auto finish = [](heap::Heap& into, std::string_view text) { return into.make_bytes(text).bits; };
   if (const uint64_t cost = cost_of(Primitive::IntegerShow, number.limbs(), 0); is_long(heap, cost)) {
-    auto compute = [bytes = to_bytes(number.get())] {
-      mpz_t view;
-      return to_digits(view_of(bytes, view));
+    const auto prepare = [a] {
+      return [bytes = to_bytes(Operand(a).get())] {
+        mpz_t view;
+        return to_digits(view_of(bytes, view));
+      };
     };
-    set_aside(heap, number.limbs(), cost, std::move(compute), finish);
+    set_aside(number.limbs(), cost, prepare, finish);
   }
   return finish(heap, to_digits(number.get()));
 }
@@ -207,14 +207,16 @@ mpz_srcptr from_digits(const std::string& digits) {
   return scratch();
 }
 
-uint64_t read(heap::Heap& heap, std::string digits) {
+uint64_t read(heap::Heap& heap, std::string_view digits) {
   constexpr size_t kDigitsInALimb = 19;
   const size_t limbs = digits.size() / kDigitsInALimb;
-  if (const uint64_t cost = cost_of(Primitive::IntegerRead, limbs, 0); is_long(heap, cost))
-    set_aside(
-        heap, limbs, cost, [digits = std::move(digits)] { return to_bytes(from_digits(digits)); },
-        from_bytes);
-  return store(heap, from_digits(digits));
+  if (const uint64_t cost = cost_of(Primitive::IntegerRead, limbs, 0); is_long(heap, cost)) {
+    const auto prepare = [digits] {
+      return [copy = std::string(digits)] { return to_bytes(from_digits(copy)); };
+    };
+    set_aside(limbs, cost, prepare, from_bytes);
+  }
+  return store(heap, from_digits(std::string(digits)));
 }
 
 uint64_t low_word(const Operand& number) {
@@ -264,9 +266,9 @@ uint64_t run_integer_primitive(heap::Heap& heap, Primitive primitive, uint64_t a
     case Primitive::IntegerLog2:
       return Operand(a).bits() - 1;
     case Primitive::IntegerShow:
-      return show(heap, Operand(a));
+      return show(heap, a);
     case Primitive::IntegerRead:
-      return read(heap, std::string(Value{a}.bytes()));
+      return read(heap, Value{a}.bytes());
     case Primitive::IntegerEncodeDouble:
       return std::bit_cast<uint64_t>(encode_double(Operand(a), static_cast<int64_t>(b)));
     default:

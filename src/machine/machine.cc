@@ -158,7 +158,7 @@ uint64_t Machine::runs() const {
 void Machine::empty_task(Evaluator& self, Task& task) {
   self.stack_bytes -= task.stack.bytes();
   task.stack.clear();
-  task.operation.reset();
+  task.end_operation();
   task.goals.reset();
   task.value = {};
   task.awaited.store({}, std::memory_order_relaxed);

@@ -130,6 +130,8 @@ class Machine : private heap::Roots {
   std::optional<Detached> detach(TaskId id, Value blackhole);
   // A major collection removes a weak task that has started if nothing else can reach any of its blackholes.
   void set_weak(TaskId id, bool weak) { tasks_[id].is_weak.store(weak, std::memory_order_relaxed); }
+  // Whether the job is known to wait for what the calling evaluator runs next: see SideTurn.
+  void set_is_needed(bool is_needed) { self().is_needed = is_needed; }
   void set_goals(TaskId id, std::shared_ptr<Goals> goals) { tasks_[id].goals = std::move(goals); }
   // The weak tasks removed since the last call. Until it, their ids are not used again, and a run of one only
   // yields.
@@ -214,7 +216,11 @@ class Machine : private heap::Roots {
   [[nodiscard]] bool must_stop(const Evaluator& self) const;
   std::optional<uint64_t> claim_slowly(Evaluator& self, Value thunk);
   std::optional<uint64_t> read_input(Evaluator& self, uint64_t index);
+  std::optional<uint64_t> begin_operation(Evaluator& self, Task& task, const LongOperation& operation);
   std::optional<uint64_t> await_operation(Evaluator& self, Task& task);
+  // Calls `wait` with a limit until it gives something, or the evaluator is wanted elsewhere.
+  template <typename Wait>
+  auto wait_briefly(const Task& task, const Wait& wait);
   bool puts_off(Evaluator& self, Primitive primitive, uint64_t a, uint64_t b);
   std::optional<uint64_t> allocate_now(Evaluator& self, Task& task);
   uint64_t constant(uint64_t slot, Header header);

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
+#include <functional>
 #include <string_view>
 
 #include "base/primitive.h"
@@ -11,13 +11,15 @@
 
 namespace lazuli::machine {
 
-// Thrown in place of an operation that would be too long without a safe point. `finish` makes the result from
-// what `work` gives.
+// Thrown in place of an operation that would be too long without a safe point.
 struct LongOperation {
   using Finish = uint64_t (*)(heap::Heap&, std::string_view);
 
-  std::unique_ptr<SideWork> work;
-  Finish finish;
+  // Copies the operands out of the heap, so it must be called before the next safe point.
+  std::function<SideWork::Compute()> prepare;
+  Finish finish;       // Makes the result from what the work gives.
+  size_t space_bytes;  // For those copies, and to work in.
+  bool must_be_stoppable;
 };
 
 // Arguments and the result are Values, words, or the bits of doubles. Both throw heap::OutOfMemory and

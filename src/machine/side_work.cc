@@ -1,15 +1,14 @@
 #include "machine/side_work.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <poll.h>
-#include <pthread.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/time.h>
 #include <sys/wait.h>
 
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <future>
 #include <system_error>
@@ -17,17 +16,29 @@
 
 #include "base/bytes.h"
 #include "base/descriptor.h"
-#include "heap/heap.h"
+#include "base/processor_time.h"
 
 namespace lazuli::machine {
 namespace {
 
 constexpr size_t kReadBytes = size_t{64} << 10;
 
-// A confined process cannot signal its child. So the child looks now and then whether its pipe has a reader.
-void end_when_unwanted() {
+// What a forked copy shares with its parent.
+struct Page {
+  std::atomic<bool> is_unwanted = false;
+  std::atomic<Duration> processor_time{};
+};
+
+std::atomic<Duration::rep> forked_time = 0;
+
+// A confined process cannot signal its child, and a snapshot's writer may keep their pipe open. So the child
+// looks at the page now and then.
+void end_when_unwanted(Page& its_page) {
+  static Page* page = nullptr;
+  page = &its_page;
   std::signal(SIGALRM, [](int /*number*/) {
-    if (pollfd pipe{STDOUT_FILENO, 0, 0}; poll(&pipe, 1, 0) > 0) _exit(1);
+    if (page->is_unwanted) _exit(1);
+    page->processor_time = process_processor_time();
   });
   sigset_t others;
   sigfillset(&others);
@@ -39,12 +50,13 @@ void end_when_unwanted() {
 }
 
 // The count goes first, so that a copy that dies half-way is noticed.
-[[noreturn]] void serve(const std::function<std::string()>& compute, pid_t parent, int pipe) noexcept {
+[[noreturn]] void serve(const std::function<std::string()>& compute, pid_t parent, int pipe,
+                        Page& page) noexcept {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(1);
   dup2(pipe, STDOUT_FILENO);
   closefrom(STDERR_FILENO + 1);
-  end_when_unwanted();
+  end_when_unwanted(page);
   const std::string bytes = compute();
   ByteWriter count;
   count.word(bytes.size());
@@ -60,8 +72,13 @@ void end_when_unwanted() {
 
 class SideThread : public SideWork {
  public:
-  explicit SideThread(Compute compute) {
-    const auto task = std::make_shared<std::packaged_task<std::string()>>(std::move(compute));
+  SideThread(Compute compute, std::unique_ptr<SideTurn> turn) {
+    // The operands and the turn go when the work ends, though nobody may ever come for the bytes.
+    const auto task = std::make_shared<std::packaged_task<std::string()>>(
+        [compute = std::move(compute), turn = std::move(turn)]() mutable {
+          const std::unique_ptr<SideTurn> held = std::move(turn);
+          return std::exchange(compute, nullptr)();
+        });
     bytes_ = task->get_future();
     try {
       std::thread([task] { (*task)(); }).detach();
@@ -71,7 +88,7 @@ class SideThread : public SideWork {
   }
 
  private:
-  std::optional<std::string> take(Duration limit) override {
+  std::optional<std::string> take(Duration limit, bool /*is_needed*/) override {
     return bytes_.wait_for(limit) == std::future_status::ready ? std::optional(bytes_.get()) : std::nullopt;
   }
 
@@ -80,21 +97,36 @@ class SideThread : public SideWork {
 
 class SideProcess : public SideWork {
  public:
-  // Throws std::system_error.
-  explicit SideProcess(const Compute& compute);
+  // Takes the turn, unless it throws std::system_error.
+  SideProcess(const Compute& compute, std::unique_ptr<SideTurn>& turn);
   SideProcess(const SideProcess&) = delete;
   SideProcess& operator=(const SideProcess&) = delete;
   ~SideProcess() override;
 
- private:
-  std::optional<std::string> take(Duration limit) override;
+  [[nodiscard]] bool has_died() const override { return has_ended_ && !page_->is_unwanted; }
+  [[nodiscard]] bool has_lost_turn() const override { return has_ended_ && page_->is_unwanted; }
 
+ private:
+  struct Unmap {
+    void operator()(Page* page) const { munmap(page, sizeof(Page)); }
+  };
+
+  std::optional<std::string> take(Duration limit, bool is_needed) override;
+  void stop();
+
+  std::unique_ptr<Page, Unmap> page_;
   pid_t pid_ = 0;
   Descriptor pipe_;
   std::string received_;
+  Duration counted_{};
+  bool has_ended_ = false;
+  std::unique_ptr<SideTurn> turn_;  // It goes first, since another thread may call stop() until then.
 };
 
-SideProcess::SideProcess(const Compute& compute) {
+SideProcess::SideProcess(const Compute& compute, std::unique_ptr<SideTurn>& turn) {
+  void* shared = mmap(nullptr, sizeof(Page), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (shared == MAP_FAILED) throw std::system_error(errno, std::system_category());
+  page_.reset(new (shared) Page);
   std::array ends{-1, -1};
   const bool has_pipe = pipe2(ends.data(), O_CLOEXEC) == 0;
   pipe_ = Descriptor(ends[0]);
@@ -102,73 +134,60 @@ SideProcess::SideProcess(const Compute& compute) {
   const pid_t parent = getpid();
   pid_ = has_pipe ? fork() : -1;
   if (pid_ < 0) throw std::system_error(errno, std::system_category());
-  if (pid_ == 0) serve(compute, parent, other_end.get());
+  if (pid_ == 0) serve(compute, parent, other_end.get(), *page_);
+  turn_ = std::move(turn);
+  if (turn_) turn_->let_stop([this] { stop(); });
 }
 
-SideProcess::~SideProcess() {
-  pipe_.close();
+SideProcess::~SideProcess() { stop(); }
+
+void SideProcess::stop() {
+  if (page_->is_unwanted.exchange(true)) return;
   while (waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) continue;
 }
 
-std::optional<std::string> SideProcess::take(Duration limit) {
+std::optional<std::string> SideProcess::take(Duration limit, bool is_needed) {
+  if (turn_) turn_->on_awaited(is_needed);
+  const Duration used = page_->processor_time;
+  forked_time += (used - std::exchange(counted_, used)).count();
   pollfd ready{pipe_.get(), POLLIN, 0};
   const Time end = now() + limit;
   const timespec timeout{limit / 1s, limit % 1s / 1ns};
-  while (now() < end && ppoll(&ready, 1, &timeout, nullptr) > 0) {
+  while (ppoll(&ready, 1, &timeout, nullptr) > 0) {
     std::array<char, kReadBytes> buffer;
     const ssize_t size = read(pipe_.get(), buffer.data(), buffer.size());
-    if (size <= 0) throw heap::OutOfMemory("out of memory: the process for a long operation has died");
+    has_ended_ = size <= 0;
+    if (has_ended_) break;
     received_.append(buffer.data(), size);
-    if (received_.size() < sizeof(uint64_t)) continue;
-    if (ByteReader in(received_); in.word() == received_.size() - sizeof(uint64_t)) {
+    if (received_.size() >= sizeof(uint64_t) &&
+        ByteReader(received_).word() == received_.size() - sizeof(uint64_t))
       return std::move(received_.erase(0, sizeof(uint64_t)));
-    }
+    if (now() >= end) break;
   }
   return std::nullopt;
 }
 
-// Forked copies share it, and may die while they hold it.
-pthread_mutex_t* make_shared_mutex() {
-  void* memory =
-      mmap(nullptr, sizeof(pthread_mutex_t), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) throw heap::OutOfMemory("out of memory: no room for a long operation");
-  pthread_mutexattr_t attributes;
-  pthread_mutexattr_init(&attributes);
-  pthread_mutexattr_setpshared(&attributes, PTHREAD_PROCESS_SHARED);
-  pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
-  auto* mutex = static_cast<pthread_mutex_t*>(memory);
-  pthread_mutex_init(mutex, &attributes);
-  return mutex;
-}
-
 }  // namespace
 
-std::unique_ptr<SideWork> SideWork::in_thread(Compute compute) {
-  return std::make_unique<SideThread>(std::move(compute));
+std::unique_ptr<SideWork> SideWork::in_thread(Compute compute, std::unique_ptr<SideTurn> turn) {
+  return std::make_unique<SideThread>(std::move(compute), std::move(turn));
 }
 
-std::unique_ptr<SideWork> SideWork::in_process(const Compute& compute) {
+std::unique_ptr<SideWork> SideWork::in_process(Compute compute, std::unique_ptr<SideTurn> turn) {
   try {
-    return std::make_unique<SideProcess>(compute);
+    return std::make_unique<SideProcess>(compute, turn);
   } catch (const std::system_error&) {
-    return in_thread(compute);
+    return in_thread(std::move(compute), std::move(turn));
   }
 }
 
-SideWork::Compute SideWork::in_turn(Compute compute) {
-  static pthread_mutex_t* const turn = make_shared_mutex();
-  return [compute = std::move(compute)] {
-    if (pthread_mutex_lock(turn) == EOWNERDEAD) pthread_mutex_consistent(turn);
-    const absl::Cleanup pass_on = [] { pthread_mutex_unlock(turn); };
-    return compute();
-  };
-}
-
-std::optional<std::string> SideWork::wait(Duration limit) {
+std::optional<std::string> SideWork::wait(Duration limit, bool is_needed) {
   const Time start = now();
-  std::optional<std::string> bytes = take(limit);
+  std::optional<std::string> bytes = take(limit, is_needed);
   waited_ += now() - start;
   return bytes;
 }
+
+Duration SideWork::forked_processor_time() { return Duration(forked_time.load()); }
 
 }  // namespace lazuli::machine

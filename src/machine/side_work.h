@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/time.h"
+#include "machine/side_turn.h"
 
 namespace lazuli::machine {
 
@@ -18,21 +19,25 @@ class SideWork {
 
   // On a thread, which is cheap to start but runs to its end even if nobody wants the bytes. If the system
   // refuses a thread, the caller does the work, and holds up whatever needs it meanwhile.
-  static std::unique_ptr<SideWork> in_thread(Compute compute);
+  static std::unique_ptr<SideWork> in_thread(Compute compute, std::unique_ptr<SideTurn> turn = nullptr);
   // In a forked copy of this process, without its other threads, its files and its heaps, which ends with the
-  // object. If the system refuses a process, it is in_thread().
-  static std::unique_ptr<SideWork> in_process(const Compute& compute);
-  // The same work, which first waits until no other such is under way, in any thread or copy of this process.
-  static Compute in_turn(Compute compute);
+  // object, or when its turn is taken away. If the system refuses a process, it is in_thread().
+  static std::unique_ptr<SideWork> in_process(Compute compute, std::unique_ptr<SideTurn> turn = nullptr);
   virtual ~SideWork() = default;
 
-  // The bytes, if they are all there within the limit. Throws heap::OutOfMemory if the work has failed.
-  std::optional<std::string> wait(Duration limit);
+  // The bytes, if they are all there within the limit. `is_needed` is as for SideTurn.
+  std::optional<std::string> wait(Duration limit, bool is_needed = true);
+  // After either of these two, the bytes will never come.
+  [[nodiscard]] virtual bool has_died() const { return false; }
+  [[nodiscard]] virtual bool has_lost_turn() const { return false; }
+
   // The time that this thread has spent in wait(), while others worked in its place.
   static Duration waited() { return waited_; }
+  // Of all the copies that this process has forked, as far as wait() has seen it.
+  static Duration forked_processor_time();
 
  private:
-  virtual std::optional<std::string> take(Duration limit) = 0;
+  virtual std::optional<std::string> take(Duration limit, bool is_needed) = 0;
 
   static inline thread_local Duration waited_{};
 };

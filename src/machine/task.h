@@ -58,6 +58,11 @@ struct alignas(64) Task {
     uint64_t token;
   };
 
+  void end_operation() {
+    operation.reset();
+    operation_deaths = lost_turns = 0;
+  }
+
   std::atomic<State> state = State::Free;
   std::atomic<bool> is_weak = false;
   std::atomic<bool> has_requests = false;
@@ -84,6 +89,9 @@ struct alignas(64) Task {
   uint64_t added_before_bytes = 0;
 
   uint16_t last_evaluator = 0;
+  // These two count how often its long operation has had to begin again.
+  uint8_t operation_deaths = 0;
+  uint8_t lost_turns = 0;
   bool is_dirty = false;
   bool is_promoter = false;
   bool is_put_off = false;  // Its last run ended as an Interceptor kept it out of a thunk.

@@ -8,6 +8,11 @@ namespace {
 
 constexpr Duration kContendedInterval = 4ms;
 constexpr Duration kBillingInterval = 100ms;
+// These two are for each core. The system counts a running thread's time only at its ticks.
+constexpr Duration kMostUnpaidIdle = 20ms;
+constexpr Duration kMostExcess = 50ms;
+// Its peers and its node must not take it for dead.
+constexpr Duration kLongestSuspension = 1s;
 
 }  // namespace
 
@@ -30,13 +35,15 @@ void CoreShares::set_worker(Key job, WorkerLink* worker) {
   Post& post = posts_.at(job);
   bill(job, post);
   post.worker = worker;
+  post.suspended_until.reset();
   has_changed_ = true;
 }
 
 CoreShares::Turns CoreShares::take_turns(Key job) { return std::exchange(posts_.at(job).turns, {}); }
 
 uint32_t CoreShares::wanted_by(const Post& post) const {
-  return post.worker == nullptr ? 0 : std::min<uint32_t>(post.worker->grant().wanted, holders_.size());
+  if (post.worker == nullptr || post.suspended_until) return 0;
+  return std::min<uint32_t>(post.worker->grant().wanted, holders_.size());
 }
 
 bool CoreShares::has_news() const {
@@ -48,23 +55,60 @@ bool CoreShares::has_news() const {
 
 Time CoreShares::step(Time now) {
   const auto due = [&] { return last_step_ + (is_contended_ ? kContendedInterval : kBillingInterval); };
-  if (std::exchange(has_changed_, false) || now >= due() || has_news()) {
-    note_turns(now - std::exchange(last_step_, now));
+  if (std::exchange(has_changed_, false) || now >= std::min(due(), next_release_) || has_news()) {
+    const Duration time = now - std::exchange(last_step_, now);
+    note_turns(time);
+    const bool bills_all = !is_contended_ || now >= next_full_bill_;
+    if (bills_all) next_full_bill_ = now + kBillingInterval;
+    next_release_ = kNever;
     for (auto& [job, post] : posts_) {
-      if (post.wanted > 0 || wanted_by(post) > 0 || !is_contended_) bill(job, post);
+      note_grant(post, time);
+      if (bills_all || post.wanted > 0 || wanted_by(post) > 0 || post.suspended_until) {
+        bill(job, post);
+        enforce_grant(job, post, now);
+      }
       post.wanted = wanted_by(post);
+      next_release_ = std::min(next_release_, post.suspended_until.value_or(kNever));
     }
     allot();
     publish();
     // A worker changes its claim, and then looks at the range. So one of the two sees the other.
     if (has_news()) return now;
   }
-  return is_contended_ ? due() : kNever;
+  return std::min(is_contended_ ? due() : kNever, next_release_);
 }
 
 void CoreShares::bill(Key job, Post& post) {
   const Duration time = post.worker == nullptr ? Duration{} : post.worker->processor_time();
-  if (time > post.billed) shares_.charge(job, (time - std::exchange(post.billed, time)) / holders_.size());
+  if (time <= post.billed) return;
+  const Duration used = time - std::exchange(post.billed, time);
+  shares_.charge(job, used / holders_.size());
+  post.idle -= used;
+  post.excess += used;
+}
+
+void CoreShares::note_grant(Post& post, Duration time) const {
+  // After a longer time, the node itself was held up.
+  if (is_contended_) post.idle += std::min(time, 2 * kContendedInterval) * post.allotted;
+  post.excess -= std::min<Duration>(time, 1h) * (post.cores + 1);
+}
+
+void CoreShares::enforce_grant(Key job, Post& post, Time now) {
+  const auto cores = static_cast<int64_t>(holders_.size());
+  const Duration unpaid = std::clamp(post.idle, -kMostUnpaidIdle * cores, kMostUnpaidIdle * cores);
+  if (post.idle > unpaid) shares_.charge(job, (post.idle - unpaid) / cores);
+  post.idle = unpaid;
+
+  const uint32_t rivals = active_ - (post.wanted > 0 ? 1 : 0);
+  if (post.excess < Duration{} || rivals == 0 || post.worker == nullptr) post.excess = {};
+  if (post.suspended_until && now >= *post.suspended_until) {
+    post.suspended_until.reset();
+    post.worker->set_suspended(false);
+  } else if (!post.suspended_until && post.excess > kMostExcess * cores) {
+    post.suspended_until =
+        now + std::min(std::exchange(post.excess, {}) * (rivals + 1) / cores, kLongestSuspension);
+    post.worker->set_suspended(true);
+  }
 }
 
 void CoreShares::note_turns(Duration time) {
@@ -74,7 +118,7 @@ void CoreShares::note_turns(Duration time) {
   for (const auto& [job, post] : posts_) by_user[post.user] += post.allotted;
   for (auto& [job, post] : posts_) {
     if (post.wanted <= post.allotted) continue;
-    const Duration lost = time * (post.wanted - post.allotted) / cores;
+    const Duration lost = time * (post.wanted - post.allotted) / post.wanted;
     const Duration to_own = lost * (by_user[post.user] - post.allotted) / (cores - post.allotted);
     post.turns.of_own_user += to_own;
     post.turns.of_other_users += lost - to_own;
@@ -102,12 +146,12 @@ void CoreShares::allot() {
 }
 
 void CoreShares::publish() {
-  const auto active = static_cast<uint32_t>(
+  active_ = static_cast<uint32_t>(
       std::ranges::count_if(posts_, [](const auto& one) { return one.second.wanted > 0; }));
   for (auto& [job, post] : posts_) {
     const bool is_short = post.allotted < post.wanted;
     post.least_wanted = !is_contended_ ? 0 : is_short ? std::max(post.allotted, 1U) : post.allotted;
-    post.most_wanted = is_short ? holders_.size() : post.wanted + (post.wanted > 0 ? spare_ / active : 0);
+    post.most_wanted = is_short ? holders_.size() : post.wanted + (post.wanted > 0 ? spare_ / active_ : 0);
     if (post.worker == nullptr) continue;
     worker::Grant& grant = post.worker->grant();
     grant.least_wanted = post.least_wanted;

@@ -4,6 +4,10 @@
 // Each worker gets what it wants, for as long as the cores last, and may use those that nobody wants without
 // asking. So a lone job never waits for its node, and the node does not wake for it. A worker is charged the
 // processor time that the system has counted, whatever it has claimed.
+//
+// While jobs compete, a worker also pays for the cores that it holds and leaves idle. It may use one core
+// more than it is granted, since its loop must answer messages. One that goes beyond that is suspended, for
+// as long as an equal share would take to give it the excess.
 #pragma once
 
 #include <cstddef>
@@ -23,7 +27,7 @@ class CoreShares {
  public:
   using Key = sched::FairShare::JobKey;
 
-  // For how long other jobs ran while one had work, as a mean over the cores.
+  // For how long other jobs ran while one had work, as a mean over the cores that it wanted.
   struct Turns {
     Duration of_own_user{};
     Duration of_other_users{};
@@ -47,6 +51,9 @@ class CoreShares {
     std::string user;
     WorkerLink* worker = nullptr;
     Duration billed{};
+    Duration idle{};    // What it has held and not used, and not yet paid for.
+    Duration excess{};  // What it has lately used beyond its grant.
+    std::optional<Time> suspended_until;
     uint32_t wanted = 0;
     uint32_t allotted = 0;
     // As in worker::Grant, which the worker may overwrite.
@@ -60,6 +67,8 @@ class CoreShares {
   [[nodiscard]] bool has_news() const;
   void bill(Key job, Post& post);
   void note_turns(Duration time);
+  void note_grant(Post& post, Duration time) const;
+  void enforce_grant(Key job, Post& post, Time now);
   void allot();
   void publish();
 
@@ -70,6 +79,9 @@ class CoreShares {
   bool is_contended_ = false;
   bool has_changed_ = false;
   Time last_step_;
+  Time next_full_bill_;
+  Time next_release_ = kNever;  // Of a suspended worker.
+  uint32_t active_ = 0;         // How many jobs want cores.
 };
 
 }  // namespace lazuli::node

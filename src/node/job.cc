@@ -18,8 +18,6 @@ constexpr Duration kLeastAgeToHandOver = 100ms;
 constexpr size_t kRoomNewsParts = 256;
 constexpr Duration kRoomInterval = 20ms;
 constexpr Duration kLongestWaitForCounters = 2s;
-// An honest worker asks for a few for each reader.
-constexpr size_t kMostInputsAwaited = 256;
 
 // A run keeps to its limit by itself, but needs room for garbage, copies, nurseries and snapshots besides.
 // One that holds more than this has gone wrong.
@@ -219,7 +217,7 @@ void Job::on_notice(wire::Notice& notice, Time now) {
       return;
     }
     case wire::Notice::kWantsInput:
-      if (inputs_awaited_++ >= kMostInputsAwaited) break;
+      if (inputs_awaited_++ >= worker::kInputWindowChunks) break;
       return fetch_input(notice.wants_input());
     case wire::Notice::kMemory:
       memory_ = notice.memory();
@@ -283,6 +281,12 @@ void Job::fetch_input(uint64_t index) {
 
 void Job::load(Time now) {
   const BlockExchange::State state = context_.blocks.state(run_);
+  // It may be another run that has asked the store for the blocks.
+  if (state != BlockExchange::State::kFetching) {
+    wait_for_code_.reset();
+  } else if (root_of_ && !wait_for_code_) {
+    wait_for_code_ = context_.store.share_wait(*root_of_);
+  }
   if (!is_prepared() || state == BlockExchange::State::kFetching) return;
   if (state == BlockExchange::State::kUnavailable) return refuse_to_load(context_.blocks.obstacle(run_), now);
   own_counters_["nodes_with_code"] = 1;
@@ -437,7 +441,8 @@ void Job::take_count(wire::Notice::Counted& counted, Time now) {
   tally_.mutable_progress()->set_nodes_working(lately > Duration{} ? 1 : 0);
   // A crowd on another node excuses a run only if something of the run was ended there.
   tally_.mutable_progress()->set_crowded_bytes(tree_.is_root() ? crowded_bytes_ : ran_short_at_bytes_);
-  tally_.mutable_progress()->set_waits_for_store(context_.store.is_awaited(Hash::from_bytes(spec_.job())));
+  tally_.mutable_progress()->set_waits_for_store(counted.is_held_up() ||
+                                                 context_.store.is_awaited(Hash::from_bytes(spec_.job())));
   machine_use_.count(context_.settings.machine_id, tally_);
   note_turns(lately);
   if (counted.is_last() && is_running() && !gathering_.loading().has_failed())

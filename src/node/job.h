@@ -152,6 +152,7 @@ class Job {
   // The store may answer after the job has ended.
   std::shared_ptr<std::vector<wire::Order>> input_ = std::make_shared<std::vector<wire::Order>>();
   size_t inputs_awaited_ = 0;
+  std::shared_ptr<void> wait_for_code_;
   std::optional<net::Peer> first_parent_;
   Time leaves_at_ = kNever;  // After a failure, in case the root does not hear of it.
   uint64_t roster_version_ = 0;

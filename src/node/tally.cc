@@ -10,15 +10,10 @@
 #include "heap/world.h"
 #include "node/machine_use.h"
 #include "worker/job_log.h"
+#include "worker/tally_limits.h"
 
 namespace lazuli::node {
 namespace {
-
-constexpr int kMaxNotes = 4;
-constexpr size_t kMaxNoteBytes = size_t{64} << 10;
-constexpr size_t kMaxNameBytes = 512;
-constexpr size_t kMaxCounters = 256;
-constexpr size_t kMaxPlaces = size_t{1} << 16;
 
 bool is_amount(double value) { return value >= 0 && value < 0x1p63; }
 
@@ -27,7 +22,7 @@ bool is_sound(const wire::Timeline& timeline) {
   constexpr uint64_t kMostDoublings = 30;
   const int size = timeline.evaluating_size();
   const uint64_t times = timeline.interval_ns() / kLeastIntervalNs;
-  return timeline.node().size() <= kMaxNameBytes && timeline.other_nodes() == 0 &&
+  return timeline.node().size() <= worker::kMaxNameBytes && timeline.other_nodes() == 0 &&
          timeline.interval_ns() % kLeastIntervalNs == 0 && std::has_single_bit(times) &&
          times >> kMostDoublings == 0 && static_cast<size_t>(size) <= worker::Timeline::kMaxIntervals &&
          std::ranges::all_of(std::array{timeline.collecting_size(), timeline.communicating_size(),
@@ -37,16 +32,16 @@ bool is_sound(const wire::Timeline& timeline) {
 }
 
 bool is_sound(const google::protobuf::Map<uint64_t, double>& by_place) {
-  return by_place.size() <= kMaxPlaces &&
+  return by_place.size() <= worker::kMaxPlaces &&
          std::ranges::all_of(by_place, [](const auto& one) { return is_amount(one.second); });
 }
 
 bool is_sound(const store::Stats& stats) {
   const auto is_counter = [](const auto& one) {
-    return one.first.size() <= kMaxNameBytes && is_amount(one.second);
+    return one.first.size() <= worker::kMaxNameBytes && is_amount(one.second);
   };
-  return is_amount(stats.cpu_seconds()) && stats.nodes_used() <= 1 && stats.more().size() <= kMaxCounters &&
-         std::ranges::all_of(stats.more(), is_counter);
+  return is_amount(stats.cpu_seconds()) && stats.nodes_used() <= 1 &&
+         stats.more().size() <= worker::kMaxCounters && std::ranges::all_of(stats.more(), is_counter);
 }
 
 void add_to(store::Stats& total, const store::Stats& part) {
@@ -65,7 +60,7 @@ void add_to(store::Stats& total, const store::Stats& part) {
   if (!part.log().empty()) worker::JobLog::shorten(total.mutable_log()->append(part.log()));
   if (part.has_search() && !total.has_search()) *total.mutable_search() = part.search();
   for (const std::string& note : part.notes()) {
-    if (total.notes_size() < kMaxNotes) total.add_notes(note);
+    if (total.notes_size() < worker::kMaxNotes) total.add_notes(note);
   }
   for (const auto& [name, value] : part.more()) {
     double& sum = (*total.mutable_more())[name];
@@ -135,7 +130,7 @@ wire::Tally take_from_worker(wire::Tally claimed) {
   wire::Tally tally;
   add_to(*tally.mutable_stats(), claimed.stats());
   for (std::string& note : *tally.mutable_stats()->mutable_notes())
-    note.resize(std::min(note.size(), kMaxNoteBytes));
+    note.resize(std::min(note.size(), worker::kMaxNoteBytes));
   tally.mutable_timelines()->Swap(claimed.mutable_timelines());
   tally.mutable_waits()->swap(*claimed.mutable_waits());
   tally.mutable_profile()->swap(*claimed.mutable_profile());

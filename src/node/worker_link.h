@@ -43,8 +43,10 @@ class WorkerLink {
 
   virtual worker::Grant& grant() = 0;
   virtual void on_grant_changed() = 0;
-  // The system's word, and not the worker's.
+  // With that of its children. It is the system's word, and not the worker's.
   [[nodiscard]] virtual Duration processor_time() const = 0;
+  // Has the system stop it and its children, or let them go on.
+  virtual void set_suspended(bool /*is_suspended*/) {}
 
   // For tests. Null unless it runs in this process.
   virtual worker::Evaluation* evaluation() { return nullptr; }

@@ -11,7 +11,6 @@
 
 #include "base/disk.h"
 #include "base/memory.h"
-#include "base/processor_time.h"
 #include "node/crash_record.h"
 
 namespace lazuli::node {
@@ -22,17 +21,27 @@ using worker::Letter;
 constexpr std::array kFatalSignals{SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP, SIGSYS};
 constexpr Duration kCongestionInterval = 1ms;
 constexpr Duration kLeastTimeToGrow = 5ms;
+constexpr Duration kLongestSearchInterval = 2s;
+// A worker that has used so much without giving its counters is counted by its node.
+constexpr Duration kMostUntoldTime = 2s;
 constexpr size_t kLogLineBytes = 4096;
 // Unless the node's log is for debugging.
 constexpr size_t kMostLoggedBytes = size_t{1} << 20;
 
-// As by a debugger, or by swapping. No job can bring that about.
-bool is_held_up(pid_t process) {
-  std::string line;
-  std::getline(std::ifstream(fmt::format("/proc/{}/stat", process)), line);
-  const std::string state = line.substr(line.rfind(')') + 1, 2);
-  return state == " T" || state == " t" || state == " D";
+std::string state_of(pid_t process) {
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", process)), text, '\0');
+  return text.substr(text.rfind(')') + 1, 2);
 }
+
+// As by a debugger. No job can bring that about.
+bool is_stopped(pid_t process) {
+  const std::string state = state_of(process);
+  return state == " T" || state == " t";
+}
+
+// The same, or by swapping.
+bool is_held_up(pid_t process) { return is_stopped(process) || state_of(process) == " D"; }
 
 size_t peak_resident_kibibytes(pid_t process) {
   std::ifstream status(fmt::format("/proc/{}/status", process));
@@ -50,18 +59,16 @@ WorkerProcess::WorkerProcess(WorkerProcesses& shop, Relay& relay, std::string na
       relay_(relay),
       name_(std::move(name)),
       most_bytes_(most_bytes),
+      disk_(Disk::make_file(shop.disk_folder_, disk_bytes)),
       bell_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)),
       next_look_(now() + net::Watchdog::kLookInterval) {
   std::array<int, 2> ends{};
   if (!bell_.valid() || pipe2(ends.data(), O_NONBLOCK | O_CLOEXEC) != 0) throw Error("{}", system_reason());
   log_ = Descriptor(ends[0]);
-  const Descriptor log_end(ends[1]);
+  log_end_ = Descriptor(ends[1]);
   // The bell is never read: each ring is an edge.
   shop.poller_.add(bell_, EPOLLIN | EPOLLET, nullptr);
   shop.poller_.add(log_, EPOLLIN, this);
-  ticket_ = shop.zygote_.start(std::exchange(memory_, {}), bell_, log_end,
-                               Disk::make_file(shop.disk_folder_, disk_bytes));
-  shop.workers_[ticket_] = this;
   post(Letter::Kind::kEstimate, {});
 }
 
@@ -80,9 +87,12 @@ void WorkerProcess::on_news(const Zygote::News& news) {
   switch (news.kind) {
     case Kind::kStarted:
       pid_ = news.number;
-      clock_getcpuclockid(pid_, &clock_);
+      group_.emplace(pid_);
       watchdog_.emplace(shop_.patience_, pid_, shop_.least_allowance_);
       kill(pid_, worker::LoopBell::kSignal);
+      return;
+    case Kind::kForked:
+      forked_at_ = next_search_ = now();
       return;
     case Kind::kRefused:
       last_news_ = {Death::Kind::kUnborn, "could not start: " + system_reason(news.number)};
@@ -108,7 +118,13 @@ void WorkerProcess::condemn(std::string cause) {
   if (!death_) death_ = {Death::Kind::kCrashed, std::move(cause)};
 }
 
-void WorkerProcess::order(const wire::Order& order, Time /*now*/) {
+void WorkerProcess::order(const wire::Order& order, Time now) {
+  if (order.has_start()) {
+    ticket_ = shop_.zygote_.start(std::exchange(memory_, {}), bell_, std::exchange(log_end_, {}),
+                                  std::exchange(disk_, {}), order.start().evaluators());
+    shop_.workers_[ticket_] = this;
+  }
+  if (order.has_count()) count_asked_at_ = std::min(count_asked_at_, now);
   writer_.post({.body = order.SerializeAsString()});
 }
 
@@ -171,10 +187,34 @@ void WorkerProcess::receive(Letter letter) {
 }
 
 std::optional<wire::Notice> WorkerProcess::take_notice() {
-  if (notices_.empty()) return std::nullopt;
+  if (own_count_ || notices_.empty()) return std::exchange(own_count_, std::nullopt);
   const std::string bytes = std::move(notices_.front());
   notices_.pop_front();
-  return parse<wire::Notice>(bytes);
+  auto notice = parse<wire::Notice>(bytes);
+  if (!notice.has_counted()) return notice;
+  if (notice.counted().is_last() && group_ && forked_at_) group_->find_children();
+  count_asked_at_ = kNever;
+  notice.mutable_counted()->clear_is_held_up();
+  vouch_for(*notice.mutable_counted());
+  last_count_ = notice.counted();
+  return notice;
+}
+
+void WorkerProcess::vouch_for(wire::Notice::Counted& counted) {
+  told_time_ = processor_time();
+  (*counted.mutable_tally()->mutable_stats()->mutable_more())["processor_seconds"] = seconds(told_time_);
+}
+
+// The job's limits must follow the truth, even while the worker cannot or will not answer.
+void WorkerProcess::count_in_its_place(Time now) {
+  if (count_asked_at_ > now - net::Watchdog::kLookInterval) return;
+  const bool is_out = pid_ == 0 || (!is_suspended_ && is_stopped(pid_));
+  const bool is_silent =
+      now >= count_asked_at_ + kMostUntoldTime && processor_time() >= told_time_ + kMostUntoldTime;
+  if (!is_out && !last_count_.is_held_up() && !is_silent) return;
+  last_count_.set_is_held_up(is_out);
+  vouch_for(last_count_);
+  *own_count_.emplace().mutable_counted() = last_count_;
 }
 
 void WorkerProcess::ring() {
@@ -184,7 +224,10 @@ void WorkerProcess::ring() {
 // The node asks for counters several times a second, so a worker always has letters to read.
 void WorkerProcess::look(Time now) {
   next_look_ = now + net::Watchdog::kLookInterval;
-  if (!watchdog_ || last_news_) return;
+  if (last_news_) return;
+  count_in_its_place(now);
+  if (!group_ || !watchdog_) return await_birth(now);
+  look_at_children(*group_, now);
   // It cannot have grown much without computing, and a node may have thousands that hardly do.
   if (const Duration time = processor_time(); time >= measured_at_ + kLeastTimeToGrow) {
     measured_at_ = time;
@@ -194,6 +237,7 @@ void WorkerProcess::look(Time now) {
   const uint64_t read = writer_.read();
   if (std::exchange(read_at_last_look_, read) != read || read == writer_.written())
     return watchdog_->on_round();
+  if (is_suspended_) return;
   watchdog_->look(now);
   if (watchdog_->is_spinning()) shop_.least_allowance_ = std::min<Duration>(2 * shop_.least_allowance_, 24h);
   if (!watchdog_->is_stuck()) return;
@@ -201,9 +245,36 @@ void WorkerProcess::look(Time now) {
   condemn(watchdog_->is_spinning() ? "was stuck, though it computed" : "was stuck");
 }
 
+// A child appears some time after its fork has been allowed, so the search is repeated, ever less often.
+void WorkerProcess::look_at_children(ProcessGroup& group, Time now) {
+  if (!forked_at_) return;
+  if (now >= next_search_) {
+    next_search_ = now + std::min(now - *forked_at_, kLongestSearchInterval);
+    group.find_children();
+  }
+  group.forget_ended_children();
+  if (group.children_hold_more_than(most_bytes_))
+    condemn(fmt::format("took more than {} MB of memory in its children", most_bytes_ / 1'000'000));
+}
+
+// A node that cannot start workers must get no jobs. It ends, as it does when its zygote dies.
+void WorkerProcess::await_birth(Time now) {
+  const pid_t zygote = shop_.zygote_.pid();
+  if (!watchdog_) watchdog_.emplace(shop_.patience_, zygote, shop_.least_allowance_);
+  watchdog_->look(now);
+  if (!watchdog_->is_stuck() || watchdog_->is_spinning()) return;
+  spdlog::error("the process that starts workers is stopped or stuck");
+  kill(zygote, SIGKILL);
+}
+
+void WorkerProcess::set_suspended(bool is_suspended) {
+  is_suspended_ = is_suspended;
+  if (pid_ != 0) kill(-pid_, is_suspended ? SIGSTOP : SIGCONT);
+}
+
 size_t WorkerProcess::resident_bytes() const { return pid_ == 0 ? 0 : lazuli::resident_bytes(pid_); }
 
-Duration WorkerProcess::processor_time() const { return pid_ == 0 ? Duration{} : read_clock(clock_); }
+Duration WorkerProcess::processor_time() const { return group_ ? group_->processor_time() : Duration{}; }
 
 void WorkerProcess::read_log() {
   std::array<char, 16 * kLogLineBytes> buffer;

@@ -2,12 +2,12 @@
 // and takes it for dead once it breaks a rule of the seam, sticks, or holds too much memory. One thread.
 #pragma once
 
-#include <ctime>
 #include <deque>
 #include <optional>
 #include <string>
 
 #include "net/watchdog.h"
+#include "node/process_group.h"
 #include "node/worker_processes.h"
 #include "worker/seam.h"
 #include "worker/shared_memory.h"
@@ -30,6 +30,7 @@ class WorkerProcess : public WorkerLink {
   worker::Grant& grant() override { return shared_.head().grant; }
   void on_grant_changed() override { ring(); }
   [[nodiscard]] Duration processor_time() const override;
+  void set_suspended(bool is_suspended) override;
   [[nodiscard]] size_t resident_bytes() const;
 
   void on_news(const Zygote::News& news);
@@ -42,6 +43,10 @@ class WorkerProcess : public WorkerLink {
   void receive(worker::Letter letter);
   void ring();
   void look(Time now);
+  void look_at_children(ProcessGroup& group, Time now);
+  void await_birth(Time now);
+  void count_in_its_place(Time now);
+  void vouch_for(wire::Notice::Counted& counted);
   void condemn(std::string cause);
   [[nodiscard]] Death death_by(int signal) const;
 
@@ -49,7 +54,10 @@ class WorkerProcess : public WorkerLink {
   Relay& relay_;
   std::string name_;
   size_t most_bytes_;
-  Descriptor memory_ = worker::SharedMemory::make_file();  // Until the zygote has it.
+  // These three are here until the zygote has them.
+  Descriptor memory_ = worker::SharedMemory::make_file();
+  Descriptor disk_;
+  Descriptor log_end_;
   worker::SharedMemory shared_{memory_};
   worker::LetterWriter writer_{shared_.to_worker()};
   worker::LetterReader reader_{shared_.to_node(), worker::kMaxNoticeBytes};
@@ -60,8 +68,15 @@ class WorkerProcess : public WorkerLink {
   size_t logged_bytes_ = 0;
   Zygote::Ticket ticket_ = 0;
   pid_t pid_ = 0;
-  clockid_t clock_{};
-  std::optional<net::Watchdog> watchdog_;
+  std::optional<ProcessGroup> group_;
+  std::optional<Time> forked_at_;  // When it last did.
+  Time next_search_ = kNever;      // For its children.
+  bool is_suspended_ = false;
+  std::optional<net::Watchdog> watchdog_;  // Of the zygote, until that has forked it.
+  wire::Notice::Counted last_count_;
+  Time count_asked_at_ = kNever;  // Unless it has answered.
+  Duration told_time_{};          // The processor time in the last count.
+  std::optional<wire::Notice> own_count_;
   Time next_look_;
   uint64_t read_at_last_look_ = 0;
   size_t resident_bytes_ = 0;

@@ -5,6 +5,7 @@
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/epoll.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
@@ -17,6 +18,8 @@
 
 #include "base/error.h"
 #include "base/sandbox.h"
+#include "net/socket.h"
+#include "node/clone_gate.h"
 #include "worker/run_worker.h"
 
 namespace lazuli::node {
@@ -25,17 +28,40 @@ namespace {
 using Ticket = Zygote::Ticket;
 using News = Zygote::News;
 
-// A request is a ticket, with descriptors to start a worker, or with none to end it.
+// A request is a ticket, with descriptors to start a worker, or with none to end it. A new worker hands
+// over its gate in the same form.
 constexpr size_t kDescriptors = 4;
 constexpr size_t kMostReasonBytes = 512;
+// Of a worker. Each pipe can hold some of the kernel's memory.
+constexpr rlim_t kMostOpenFiles = 1024;
+constexpr char kHasGates = '+';
 
 struct Request {
   Request() = default;
   Request(const Request&) = delete;
   Request& operator=(const Request&) = delete;
 
-  Ticket ticket = 0;
-  iovec body{&ticket, sizeof ticket};
+  void attach(std::span<const int> descriptors) {
+    header.msg_controllen = descriptors.empty() ? 0 : CMSG_SPACE(descriptors.size_bytes());
+    if (cmsghdr* rights = CMSG_FIRSTHDR(&header)) {
+      *rights = {CMSG_LEN(descriptors.size_bytes()), SOL_SOCKET, SCM_RIGHTS};
+      std::memcpy(CMSG_DATA(rights), descriptors.data(), descriptors.size_bytes());
+    }
+  }
+
+  // Those that did not come are not valid.
+  std::array<Descriptor, kDescriptors> detach() {
+    std::array numbers{-1, -1, -1, -1};
+    if (const cmsghdr* rights = CMSG_FIRSTHDR(&header))
+      std::memcpy(&numbers, CMSG_DATA(rights), rights->cmsg_len - CMSG_LEN(0));
+    return {Descriptor(numbers[0]), Descriptor(numbers[1]), Descriptor(numbers[2]), Descriptor(numbers[3])};
+  }
+
+  struct Words {
+    Ticket ticket = 0;
+    size_t evaluators = 0;
+  } words;
+  iovec body{&words, sizeof words};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(kDescriptors * sizeof(int))> control{};
   msghdr header{.msg_iov = &body, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
 };
@@ -73,7 +99,17 @@ class Spawner {
     if (WIFSIGNALED(status)) throw Error("a confined process was ended by signal {}", WTERMSIG(status));
     if (status != 0)
       throw Error("the kernel refuses a seccomp filter: {}", system_reason(WEXITSTATUS(status)));
+    const pid_t gated = fork_for([] { _exit(CloneGate::enter().valid() ? 0 : 1); });
+    if (gated < 0 || waitpid(gated, &status, 0) < 0) throw Error("cannot fork: {}", system_reason());
+    has_gates_ = status == 0;
+    std::array<int, 2> ends{};
+    if (socketpair(AF_UNIX, SOCK_SEQPACKET, 0, ends.data()) != 0) throw Error("{}", system_reason());
+    gates_in_ = Descriptor(ends[0]);
+    gates_out_ = Descriptor(ends[1]);
+    net::allow_many_descriptors();
   }
+
+  [[nodiscard]] bool has_gates() const { return has_gates_; }
 
   // Until the node has gone.
   void serve() {
@@ -82,9 +118,14 @@ class Spawner {
     sigaddset(&deaths, SIGCHLD);
     const Descriptor signals(signalfd(-1, &deaths, SFD_NONBLOCK));
     for (bool has_node = true; has_node;) {
-      std::array<pollfd, 2> watched{{{socket_, POLLIN}, {signals.get(), POLLIN}}};
+      std::array<pollfd, 4> watched{{{socket_, POLLIN},
+                                     {signals.get(), POLLIN},
+                                     {gates_in_.get(), POLLIN},
+                                     {gates_.descriptor().get(), POLLIN}}};
       poll(watched.data(), watched.size(), -1);
       if (watched[0].revents != 0) has_node = obey();
+      if (watched[2].revents != 0) take_gate();
+      if (watched[3].revents != 0) answer_gates();
       if (signalfd_siginfo info{}; read(signals.get(), &info, sizeof info) > 0) look_for_deaths();
     }
     for (const auto& [ticket, child] : children_) kill_group(child.pid);
@@ -93,6 +134,8 @@ class Spawner {
  private:
   struct Child {
     pid_t pid = 0;
+    size_t evaluators = 0;
+    std::unique_ptr<CloneGate> gate;
     bool is_dead = false;
     bool is_wanted = true;
   };
@@ -102,20 +145,55 @@ class Spawner {
   bool obey() {
     Request request;
     if (recvmsg(socket_, &request.header, 0) <= 0) return false;
-    const cmsghdr* rights = CMSG_FIRSTHDR(&request.header);
-    if (rights == nullptr) {
-      end(request.ticket);
+    if (CMSG_FIRSTHDR(&request.header) == nullptr) {
+      end(request.words.ticket);
       return true;
     }
-    std::array numbers{-1, -1, -1, -1};
-    std::memcpy(&numbers, CMSG_DATA(rights), rights->cmsg_len - CMSG_LEN(0));
-    start(request.ticket, Descriptor(numbers[0]), Descriptor(numbers[1]), Descriptor(numbers[2]),
-          Descriptor(numbers[3]));
+    const auto [memory, bell, log, disk] = request.detach();
+    start(request.words.ticket, request.words.evaluators, memory, bell, log, disk);
     return true;
   }
 
-  void start(Ticket ticket, const Descriptor& memory, const Descriptor& bell, const Descriptor& log,
-             const Descriptor& disk) {
+  // In a new worker, before any of its job is there.
+  void hand_over_gate(Ticket ticket) const {
+    const Descriptor calls = CloneGate::enter();
+    Request request;
+    request.words.ticket = ticket;
+    request.attach(std::array{calls.get()});
+    while (sendmsg(gates_out_.get(), &request.header, MSG_NOSIGNAL) < 0) {
+      if (errno != ETOOMANYREFS) throw Error("cannot bound its processes: {}", system_reason());
+      poll(nullptr, 0, 1);
+    }
+  }
+
+  void take_gate() {
+    Request request;
+    if (recvmsg(gates_in_.get(), &request.header, 0) <= 0) return;
+    Descriptor calls = std::move(request.detach()[0]);
+    const auto found = children_.find(request.words.ticket);
+    if (found == children_.end() || !calls.valid()) return;
+    Child& child = found->second;
+    gates_.add(calls, EPOLLIN, &*found);
+    child.gate = std::make_unique<CloneGate>(std::move(calls), child.pid, child.evaluators);
+  }
+
+  void answer_gates() {
+    std::array<epoll_event, 16> buffer;
+    for (const epoll_event& event : gates_.wait(buffer, 0)) {
+      auto& [ticket, child] = *static_cast<std::pair<const Ticket, Child>*>(event.data.ptr);
+      if ((event.events & EPOLLIN) != 0 && child.gate->answer()) tell({ticket, News::Kind::kForked});
+      if ((event.events & EPOLLHUP) != 0) close_gate(child);
+    }
+  }
+
+  // A new worker's copy would keep it in the poller.
+  void close_gate(Child& child) {
+    if (child.gate) gates_.remove(child.gate->descriptor());
+    child.gate.reset();
+  }
+
+  void start(Ticket ticket, size_t evaluators, const Descriptor& memory, const Descriptor& bell,
+             const Descriptor& log, const Descriptor& disk) {
     const pid_t zygote = getpid();
     const pid_t pid = fork_for([&] {
       setpgid(0, 0);
@@ -127,6 +205,7 @@ class Spawner {
       std::ignore = write(Descriptor(open("/proc/self/oom_score_adj", O_WRONLY | O_CLOEXEC)).get(),
                           kFirstToGo.data(), kFirstToGo.size());
       worker::SharedMemory shared(memory);
+      if (has_gates_) hand_over_gate(ticket);
       const Descriptor own_bell(dup2(bell.get(), STDIN_FILENO));
       dup2(log.get(), STDOUT_FILENO);
       dup2(log.get(), STDERR_FILENO);
@@ -137,19 +216,23 @@ class Spawner {
         const rlimit longest{allowance_bytes, allowance_bytes};
         setrlimit(RLIMIT_FSIZE, &longest);
       }
+      constexpr rlimit kFiles{kMostOpenFiles, kMostOpenFiles};
+      setrlimit(RLIMIT_NOFILE, &kFiles);
       sandbox_.enter();
       worker::run_worker(shared, own_bell, std::move(own_disk));
     });
     if (pid < 0) return tell({ticket, News::Kind::kRefused, errno});
     setpgid(pid, pid);
-    children_[ticket] = {pid};
+    children_[ticket] = {pid, evaluators};
     tell({ticket, News::Kind::kStarted, pid});
+    if (!has_gates_) tell({ticket, News::Kind::kForked});
   }
 
   void end(Ticket ticket) {
     const auto found = children_.find(ticket);
     if (found == children_.end()) return;
     kill_group(found->second.pid);
+    close_gate(found->second);
     found->second.is_wanted = false;
     if (found->second.is_dead) look_for_deaths();
   }
@@ -170,10 +253,14 @@ class Spawner {
 
   int socket_;
   Sandbox sandbox_;
+  bool has_gates_ = false;
+  Descriptor gates_in_;
+  Descriptor gates_out_;
+  net::Poller gates_;
   std::map<Ticket, Child> children_;
 };
 
-// Its first message is why it cannot serve, after one byte.
+// Its first message is why it cannot serve, after one byte, which may be kHasGates.
 void be_zygote(const Descriptor& inherited_socket, spdlog::level::level_enum log_level) {
   sigset_t all;
   sigfillset(&all);
@@ -194,7 +281,7 @@ void be_zygote(const Descriptor& inherited_socket, spdlog::level::level_enum log
   std::optional<Spawner> spawner;
   std::string greeting = " ";
   try {
-    spawner.emplace(socket);
+    if (spawner.emplace(socket).has_gates()) greeting[0] = kHasGates;
   } catch (const Error& error) {
     greeting += error.what();
   }
@@ -217,35 +304,33 @@ Zygote::Zygote(spdlog::level::level_enum log_level) {
 void Zygote::await_readiness() {
   std::string greeting(kMostReasonBytes, ' ');
   greeting.resize(std::max<ssize_t>(recv(socket_.get(), greeting.data(), greeting.size(), 0), 0));
-  if (greeting.size() == 1) return;
-  throw Error("cannot run jobs in confined processes:{}", greeting.empty() ? " a trial died" : greeting);
+  if (greeting.size() != 1)
+    throw Error("cannot run jobs in confined processes:{}", greeting.empty() ? " a trial died" : greeting);
+  if (greeting[0] != kHasGates)
+    spdlog::info(
+        "this system gives no seccomp notifications, so only its own limits bound a job's processes");
 }
 
 Zygote::~Zygote() {
   socket_.close();
+  kill(pid_, SIGCONT);
   waitpid(pid_, nullptr, 0);
 }
 
 Ticket Zygote::start(const Descriptor& memory, const Descriptor& bell, const Descriptor& log,
-                     const Descriptor& disk) {
+                     const Descriptor& disk, size_t evaluators) {
   const std::array numbers{memory.get(), bell.get(), log.get(), disk.get()};
-  ask(++last_ticket_, std::span(numbers).first(kDescriptors - (disk.valid() ? 0 : 1)));
+  ask(++last_ticket_, evaluators, std::span(numbers).first(kDescriptors - (disk.valid() ? 0 : 1)));
   return last_ticket_;
 }
 
-void Zygote::end(Ticket ticket) { ask(ticket, {}); }
+void Zygote::end(Ticket ticket) { ask(ticket, 0, {}); }
 
 // If the zygote has died, take_news() says so.
-void Zygote::ask(Ticket ticket, std::span<const int> descriptors) {
+void Zygote::ask(Ticket ticket, size_t evaluators, std::span<const int> descriptors) {
   Request request;
-  request.ticket = ticket;
-  if (descriptors.empty()) {
-    request.header.msg_controllen = 0;
-  } else {
-    cmsghdr* rights = CMSG_FIRSTHDR(&request.header);
-    *rights = {CMSG_LEN(descriptors.size_bytes()), SOL_SOCKET, SCM_RIGHTS};
-    std::memcpy(CMSG_DATA(rights), descriptors.data(), descriptors.size_bytes());
-  }
+  request.words = {ticket, evaluators};
+  request.attach(descriptors);
   // The zygote may itself be waiting to send.
   while (sendmsg(socket_.get(), &request.header, MSG_DONTWAIT | MSG_NOSIGNAL) < 0 &&
          (errno == EAGAIN || errno == ETOOMANYREFS)) {

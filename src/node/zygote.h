@@ -1,6 +1,6 @@
 // The process that forks a node's workers. It is itself forked before the node reads the cluster's key, so no
-// worker has ever held that. It confines each worker before that runs, and ends them all with the node. One
-// thread.
+// worker has ever held that. It confines each worker before that runs, keeps its CloneGate, and ends them
+// all with the node. One thread.
 //
 // A worker leads a group of processes that none of its children can leave. It stays a zombie until end(), so
 // its id names no other process meanwhile.
@@ -23,7 +23,8 @@ class Zygote {
   using Ticket = uint64_t;
 
   struct News {
-    enum class Kind : uint8_t { kStarted, kRefused, kExited, kSignalled };
+    // After kForked, the worker may have children.
+    enum class Kind : uint8_t { kStarted, kRefused, kExited, kSignalled, kForked };
 
     Ticket ticket = 0;
     Kind kind{};
@@ -40,17 +41,18 @@ class Zygote {
   void await_readiness();
   // To `log`, it writes lines that begin with their level. The rest are as for worker::run_worker().
   Ticket start(const Descriptor& memory, const Descriptor& bell, const Descriptor& log,
-               const Descriptor& disk);
+               const Descriptor& disk, size_t evaluators);
   // Kills the worker and its children.
   void end(Ticket ticket);
   // Throws std::system_error if the zygote has died.
   std::optional<News> take_news();
   [[nodiscard]] bool holds_news() const { return !news_.empty(); }
+  [[nodiscard]] pid_t pid() const { return pid_; }
   // Readable when more has come.
   [[nodiscard]] const Descriptor& descriptor() const { return socket_; }
 
  private:
-  void ask(Ticket ticket, std::span<const int> descriptors);
+  void ask(Ticket ticket, size_t evaluators, std::span<const int> descriptors);
   bool receive();
 
   Descriptor socket_;

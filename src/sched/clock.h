@@ -32,7 +32,7 @@ class RealClock : public Clock {
     return thread_processor_time() + machine::SideWork::waited();
   }
   [[nodiscard]] Duration process_time() const override {
-    return process_processor_time() + machine::SideWork::waited();
+    return process_processor_time() + machine::SideWork::forked_processor_time();
   }
   [[nodiscard]] double speed() const override;
 };

@@ -50,8 +50,13 @@ void check_limits(const Program& program);
 void check_limits(const Commit& commit);
 void check_limits(const DataRequest::Put& put);
 
+// The kernel's count, and not only the evaluation that workers have claimed. Stored jobs may lack it.
+inline double cpu_seconds_of_run(const Stats& stats) {
+  return counter(stats, "processor_seconds", stats.cpu_seconds());
+}
+
 inline double cpu_seconds_of_all_runs(const Stats& stats) {
-  return stats.cpu_seconds() + counter(stats, "earlier_cpu_seconds");
+  return cpu_seconds_of_run(stats) + counter(stats, "earlier_cpu_seconds");
 }
 
 inline double cpu_seconds_of_all_runs(const Lease& lease) {

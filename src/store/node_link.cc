@@ -280,7 +280,7 @@ Stats NodeLink::Impl::totals(const Root& root) const {
 }
 
 void NodeLink::Impl::meter(const Hash& job, Root& root) {
-  root.meter.advance(executor_.now(), root.stats.cpu_seconds(), root.progress,
+  root.meter.advance(executor_.now(), cpu_seconds_of_run(root.stats), root.progress,
                      root.result && root.result->has_room() && !is_awaited(job) && membership_.is_current());
   if (const auto excess = root.meter.excess(); excess && running(job))
     listener_.on_limit(job, *excess, executor_.now());

@@ -8,7 +8,8 @@
 namespace lazuli::worker {
 namespace {
 
-constexpr size_t kChunksKept = 8;
+// All that can come at once.
+constexpr size_t kChunksKept = kInputWindowChunks;
 constexpr uint64_t kChunksAhead = 2;
 
 }  // namespace
@@ -33,17 +34,17 @@ std::optional<std::string_view> InputCache::chunk(uint64_t number) {
   const uint64_t index = begin / kChunkBytes + piece.index;
   const uint64_t from = std::max(begin, index * kChunkBytes);
   if (from >= end) return "";
-  const std::string* bytes = find_or_ask(index);
+  const std::string* bytes = find_or_ask(index, kInputWindowChunks);
   for (uint64_t next = index + 1; next <= index + kChunksAhead && next * kChunkBytes < end; ++next)
-    find_or_ask(next);
+    find_or_ask(next, kInputWindowChunks / 2);
   if (bytes == nullptr) return std::nullopt;
   return std::string_view(*bytes).substr(from % kChunkBytes, end - from);
 }
 
-const std::string* InputCache::find_or_ask(uint64_t index) {
+const std::string* InputCache::find_or_ask(uint64_t index, size_t most_wanted) {
   const auto found = std::ranges::find(chunks_, index, &std::pair<uint64_t, std::string>::first);
   if (found != chunks_.end()) return &found->second;
-  if (wanted_.insert(index).second) wishes_.push_back(index);
+  if (wanted_.size() < most_wanted && wanted_.insert(index).second) wishes_.push_back(index);
   return nullptr;
 }
 

@@ -22,7 +22,7 @@ class InputCache {
   InputCache(Seam& node, const wire::Spec& spec);
 
   // A machine::InputPiece: the part of one chunk that is in its file. Empty from the end on. If the chunk is
-  // not here, it is on its way.
+  // not here, it or another is on its way: call this again when any has come.
   std::optional<std::string_view> chunk(uint64_t number);
   // Whether chunk() has missed a chunk, or will soon. Call exchange() then.
   [[nodiscard]] bool has_wishes() const { return !wishes_.empty(); }
@@ -40,7 +40,7 @@ class InputCache {
     uint64_t size_bytes = 0;
   };
 
-  const std::string* find_or_ask(uint64_t index);
+  const std::string* find_or_ask(uint64_t index, size_t most_wanted);
 
   Seam& node_;
   std::vector<File> files_;  // Standard input, the attached files, and then the stored data.

@@ -5,6 +5,7 @@
 #include <sys/time.h>
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 
 #include "code/loader.h"
@@ -21,13 +22,28 @@ namespace {
 constexpr Duration kSpinTime = 1ms;
 constexpr size_t kSignalStackBytes = size_t{256} << 10;
 
+// On a crowded machine, a loop that is stuck but wakes for each tick would seem to be waiting for a core. So
+// the ticks slow down once a round has had this many.
+constexpr int kMostQuickTicks = 500;
+constexpr Duration kSlowTick = 500ms;
+std::atomic<int> ticks_in_round = 0;
+
+void tick_every(Duration time) {
+  const timeval interval{0, time / 1us};
+  const itimerval setting{interval, interval};
+  setitimer(ITIMER_REAL, &setting, nullptr);
+}
+
 // The handler has a stack of its own, because generated code runs on small ones.
 void let_signals_interrupt() {
   static std::array<char, kSignalStackBytes> bytes;
   const stack_t stack{bytes.data(), 0, bytes.size()};
   LAZULI_CHECK(sigaltstack(&stack, nullptr) == 0);
   struct sigaction setting{};
-  setting.sa_handler = [](int /*number*/) { machine::Machine::interrupt(); };
+  setting.sa_handler = [](int number) {
+    machine::Machine::interrupt();
+    if (number == SIGALRM && ++ticks_in_round == kMostQuickTicks) tick_every(kSlowTick);
+  };
   setting.sa_flags = SA_ONSTACK | SA_RESTART;
   for (const int number : {LoopBell::kSignal, SIGALRM})
     LAZULI_CHECK(sigaction(number, &setting, nullptr) == 0);
@@ -146,10 +162,9 @@ class Loop : private Seam, private Cores::Host {
   }
 
   void set_ticking(bool is_ticking) {
-    if (std::exchange(is_ticking_, is_ticking) == is_ticking) return;
-    const timeval interval{0, is_ticking ? Cores::kTick / 1us : 0};
-    const itimerval setting{interval, interval};
-    LAZULI_CHECK(setitimer(ITIMER_REAL, &setting, nullptr) == 0);
+    const bool has_slowed = ticks_in_round.exchange(0) >= kMostQuickTicks;
+    if (std::exchange(is_ticking_, is_ticking) != is_ticking || has_slowed)
+      tick_every(is_ticking ? Cores::kTick : Duration{});
   }
 
   SharedMemory::Head& shared_;

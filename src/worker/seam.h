@@ -20,6 +20,8 @@ namespace lazuli::worker {
 inline constexpr size_t kMaxNoticeBytes = size_t{4} << 20;
 // A root is held while this much of its output has not been taken.
 inline constexpr size_t kOutputWindowBytes = size_t{1} << 20;
+// A worker asks for no more chunks of input while so many have not come.
+inline constexpr size_t kInputWindowChunks = 8;
 
 class Seam {
  public:

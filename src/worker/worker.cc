@@ -7,6 +7,7 @@
 
 #include "code/loader.h"
 #include "worker/packed_blocks.h"
+#include "worker/tally_limits.h"
 
 namespace lazuli::worker {
 namespace {
@@ -256,6 +257,7 @@ void Worker::tell_count(bool wants_timelines, bool is_last) {
   wire::Notice::Counted& counted = *notice.mutable_counted();
   *counted.mutable_tally() = tally_;
   if (wants_timelines) timeline_.encode(context_.settings.name, *counted.mutable_tally());
+  keep_to_limits(*counted.mutable_tally());
   counted.set_evaluated_ns(evaluated.count());
   counted.set_busy_ns(totals.busy().count());
   counted.set_is_last(is_last);

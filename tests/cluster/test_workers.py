@@ -14,6 +14,7 @@ from pathlib import Path
 import harness
 import pytest
 from harness import ENDLESS, children_of, is_running, wait_for, workers_of
+from known_bugs import machine_lacks
 
 UNSAFE = """import Debug.Trace
 import System.Environment
@@ -116,6 +117,29 @@ def test_the_children_of_a_job_end_with_it(unsafe):
     wait_for(lambda: not is_running(child), "the child to end")
 
 
+def test_a_job_can_start_only_a_few_processes_and_threads(unsafe):
+    for deed, least, most in (("forks", 1, 8), ("threads", 1, 18), ("grandchild", 0, 0)):
+        job = unsafe.misbehave(deed, 36)
+        assert unsafe.ok("result", "--wait", job) == "55\n"
+        assert least <= int(re.search(r"made (-?\d+)", unsafe.ok("log", job))[1]) <= most
+
+
+def test_a_job_that_takes_memory_in_its_children_is_ended(unsafe):
+    await_death(unsafe, unsafe.misbehave("hogs", 4, 200, size=99), r"took more than \d+ MB of memory in its children")
+
+
+def test_the_processor_time_of_children_that_come_and_go_is_counted(unsafe):
+    job = unsafe.misbehave("brief", 30)
+    assert unsafe.ok("result", "--wait", job) == "55\n"
+    assert unsafe.status(job)["stats"]["cpu_seconds"] >= 1.45
+
+
+def test_a_job_that_gives_no_counters_is_held_to_its_cpu_limit(unsafe, program):
+    job = unsafe.submit("--time-limit=100", "--cpu-limit=1", program(UNSAFE), "--", 10, "burn", 30)
+    assert "out of processor time" in unsafe.fails(1, "result", "--wait", job)
+    assert unsafe.status(job)["stats"]["cpu_seconds"] < 20
+
+
 def test_a_worker_that_is_killed_costs_only_its_work(make_cluster, program):
     cluster = make_cluster(3)
     job = cluster.submit("--time-limit=100", program(SPARKS))
@@ -143,6 +167,18 @@ def test_a_node_ends_when_its_zygote_does(make_cluster):
     os.kill(*children_of(node), signal.SIGKILL)
     wait_for(lambda: not is_running(node), "the node to end")
     assert "the process that starts workers has died" in cluster.log("node0")
+
+
+def test_a_node_whose_zygote_is_stopped_ends_and_its_jobs_lose_no_time(make_cluster, program):
+    cluster = make_cluster(1, "--node-memory=256M")
+    node = cluster.members()["node0"]["pid"]
+    source = program("main = print 7\n")
+    assert cluster.ok("run", "--time-limit=100", source) == "7\n"
+    os.kill(*children_of(node), signal.SIGSTOP)
+    job = cluster.submit("--time-limit=4", source)
+    wait_for(lambda: not is_running(node), "the node to end", seconds=30)
+    cluster.restart("node0")
+    assert cluster.ok("result", "--wait", job) == "7\n"
 
 
 def test_workers_end_with_their_node(make_cluster):
@@ -173,7 +209,7 @@ def test_a_worker_never_holds_the_key(make_cluster):
     try:
         assert holds(node, secrets)
     except PermissionError:
-        pytest.skip("this system lets nobody read another process's memory")
+        machine_lacks("the right to read another process's memory")
     assert not holds(worker, secrets)
 
 

@@ -3,6 +3,7 @@
 // ones.
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <netinet/in.h>
 #include <sys/eventfd.h>
 #include <sys/ptrace.h>
@@ -17,6 +18,7 @@
 #include <random>
 #include <thread>
 
+#include "base/processor_time.h"
 #include "worker/job_log.h"
 #include "worker/run_worker.h"
 
@@ -112,6 +114,49 @@ void garble() { shared->head().to_worker.written += shared->to_worker().bytes.si
   sleep_for_ever();
 }
 
+// Each of these makes only as many as it is told, and none outlives its run. They give how many they made.
+int fork_children(int count, const std::function<void()>& life) {
+  int made = 0;
+  for (int tries = 0; tries < count; ++tries) {
+    const pid_t child = fork();
+    if (child == 0) {
+      life();
+      _exit(0);
+    }
+    made += child > 0 ? 1 : 0;
+  }
+  return made;
+}
+
+int start_threads(int count, const std::function<void()>& life) {
+  int made = 0;
+  try {
+    for (; made < count; ++made) std::thread(life).detach();
+  } catch (const std::system_error&) {
+    return made;
+  }
+  return made;
+}
+
+int fork_grandchild() {
+  fork_children(1, [] { _exit(fork_children(1, [] {})); });
+  int status = 0;
+  return wait(&status) > 0 ? WEXITSTATUS(status) : -1;
+}
+
+void burn(Duration time) {
+  for (const Duration end = thread_processor_time() + time; thread_processor_time() < end;) continue;
+}
+
+// One after another, too briefly to be seen, and hidden from the kernel's count if that is allowed.
+void burn_in_brief_children(int count) {
+  std::signal(SIGCHLD, SIG_IGN);
+  for (int child = 0; child < count; ++child) {
+    fork_children(1, [] { burn(50ms); });
+    wait(nullptr);
+  }
+}
+
 std::string misbehave(const Words& words) {
   const std::string& deed = words.at(1);
   const auto number = [&](size_t index) { return std::stoi(words.at(index)); };
@@ -121,6 +166,13 @@ std::string misbehave(const Words& words) {
   if (deed == "forge") forge(static_cast<net::Channel>(number(2)), number(3));
   if (deed == "hog") hog(number(2));
   if (deed == "sleep" || (deed == "fork" && fork() == 0)) sleep_for_ever();
+  if (deed == "forks") return fmt::format("made {}\n", fork_children(number(2), sleep_for_ever));
+  if (deed == "threads") return fmt::format("made {}\n", start_threads(number(2), sleep_for_ever));
+  if (deed == "grandchild") return fmt::format("made {}\n", fork_grandchild());
+  if (deed == "hogs") fork_children(number(2), [&] { hog(number(3)); });
+  if (deed == "burn") burn(number(2) * 1s);
+  if (deed == "burners") start_threads(number(2), [] { burn(30s); });
+  if (deed == "brief") burn_in_brief_children(number(2));
   if (deed == "garble") garble();
   if (deed != "calls") return {};
   return "allowed: [" + try_calls(words.at(2), number(3)) + try_calls_in_child(words.at(2), number(3)) +

@@ -26,19 +26,26 @@ std::optional<FairShare::JobKey> FairShare::choose(std::span<const JobKey> ready
                                                    std::optional<JobKey> current) {
   ++choices_;
   ready_users_ = 0;
+  for (const JobKey key : ready) {
+    const auto found = jobs_.find(key);
+    if (found == jobs_.end()) continue;
+    Job& job = found->second;
+    note_ready(job);
+    const bool is_first = std::exchange(job.user->last_ready, choices_) != choices_;
+    if (is_first) ++ready_users_;
+    if (is_first || job.used < job.user->least_used) job.user->least_used = job.used;
+  }
+  // A loan counts only against other users, so it helps a job only when that is its user's next.
   std::optional<JobKey> choice;
   const Job* neediest = nullptr;
   const Job* incumbent = nullptr;
   for (const JobKey key : ready) {
     const auto found = jobs_.find(key);
     if (found == jobs_.end()) continue;
-    Job& job = found->second;
-    if (std::exchange(job.user->last_ready, choices_) != choices_) ++ready_users_;
-    job.user->used = std::max(job.user->used, user_floor_ - kCredit);
-    job.used = std::max(job.used, job.user->job_floor - kCredit);
-    if (key == current) incumbent = &job;
-    if (choice && std::pair(standing(job), job.used) >= std::pair(standing(*neediest), neediest->used))
-      continue;
+    const Job& job = found->second;
+    const Duration own_lead = job.used - job.user->least_used;
+    if (key == current && own_lead < kLead) incumbent = &job;
+    if (own_lead > Duration{} || (choice && standing(job) >= standing(*neediest))) continue;
     choice = key;
     neediest = &job;
   }
@@ -46,6 +53,16 @@ std::optional<FairShare::JobKey> FairShare::choose(std::span<const JobKey> ready
   user_floor_ = std::max(user_floor_, standing(*neediest));
   neediest->user->job_floor = std::max(neediest->user->job_floor, neediest->used);
   return incumbent != nullptr && lead(*incumbent, *neediest) < kLead ? current : choice;
+}
+
+void FairShare::note_ready(Job& job) {
+  User& user = *job.user;
+  user.used = std::max(user.used, user_floor_ - kCredit);
+  // New jobs start at the bound of the credit. One that they owe a turn must be able to lie below them.
+  job.used = std::max(job.used, user.job_floor - kCredit - 4 * kLead);
+  // There may be a choice for each core between two charges.
+  if (std::exchange(user.counted, charged_) != charged_) user.new_jobs = 0;
+  if (std::exchange(job.counted, charged_) != charged_ && job.had < kCredit) ++user.new_jobs;
 }
 
 Duration FairShare::standing(const Job& job) const {
@@ -62,8 +79,8 @@ void FairShare::charge(JobKey key, Duration time) {
   if (found == jobs_.end()) return;
   Job& job = found->second;
   job.used += time;
-  // Or a stream of jobs that each end within their credit would leave none for a long one.
-  job.user->job_floor += time / static_cast<int64_t>(job.user->jobs + 1);
+  if (job.had < kCredit) job.user->job_floor += time / std::max<int64_t>(job.user->new_jobs, 1);
+  job.had += time;
   charged_ += time;
   const double least_price = 1.0 / std::max(1, ready_users_ - 1);
   const double price = job.user->used < user_floor_ ? 1 : std::max(job.breadth.value_or(1), least_price);

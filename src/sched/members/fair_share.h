@@ -2,7 +2,8 @@
 // has had least goes next. Not thread-safe.
 //
 // Time not used is kept as credit up to a small bound, so a short job runs at once, but nobody can save up. A
-// user whose other jobs have spent that may borrow a little for a new job, and those jobs pay it back.
+// user whose other jobs have spent that may borrow a little for a new job, and those jobs pay it back. What
+// a user's new jobs run on credit is owed to the older ones, so a stream of short jobs gets only its share.
 //
 // A user who has work on few nodes would get far less of the cluster than one who has work on all. So beyond
 // the credit, their time here costs only that part, until they get as much of this node as all the others
@@ -52,14 +53,20 @@ class FairShare {
     size_t jobs = 0;
     Duration arrived{};       // When they last came to have a job here, as a value of charged_.
     uint64_t last_ready = 0;  // The number of a choice.
+    Duration least_used{};    // By a job that was ready then.
+    int64_t new_jobs = 0;     // Those that were ready when charged_ was `counted`.
+    Duration counted = Duration::min();
   };
   struct Job {
     User* user = nullptr;
     Duration used{};
     Duration added{};  // A value of charged_.
     std::optional<double> breadth;
+    Duration had{};  // It is new while this is less than the credit.
+    Duration counted = Duration::min();
   };
 
+  void note_ready(Job& job);
   // What its user has had, less any loan.
   [[nodiscard]] Duration standing(const Job& job) const;
   [[nodiscard]] Duration lead(const Job& job, const Job& other) const;

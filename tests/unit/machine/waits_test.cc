@@ -87,9 +87,10 @@ void expect_square_set_aside(heap::Heap& heap, uint64_t bits) {
     run_primitive(heap, Primitive::IntegerMul, power, power);
     ADD_FAILURE() << "it held the evaluator";
   } catch (const LongOperation& operation) {
+    const std::unique_ptr<SideWork> work = SideWork::in_thread(operation.prepare());
     heap.collect(true);
     std::optional<std::string> bytes;
-    while (!bytes) bytes = operation.work->wait(1ms);
+    while (!bytes) bytes = work->wait(1ms);
     EXPECT_EQ(run_primitive(heap, Primitive::IntegerLog2, operation.finish(heap, *bytes), 0), 2 * bits);
   }
 }

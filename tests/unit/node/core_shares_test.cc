@@ -20,13 +20,21 @@ struct FakeWorker : WorkerLink {
   worker::Grant& grant() override { return page; }
   void on_grant_changed() override {}
   [[nodiscard]] Duration processor_time() const override { return used; }
+  void set_suspended(bool suspended) override {
+    is_suspended = suspended;
+    suspensions += suspended ? 1 : 0;
+  }
 
-  [[nodiscard]] uint32_t running() const { return std::min(width, page.cores.load()); }
+  [[nodiscard]] uint32_t running() const { return is_suspended ? 0 : std::min(width, page.cores.load()); }
 
   worker::Grant page;
   uint32_t width = 0;
   std::optional<uint32_t> claim;
   Duration used{};
+  uint32_t lawless = 0;  // So many more threads run, whatever the grant.
+  bool sleeps = false;   // On the cores that it holds.
+  bool is_suspended = false;
+  int suspensions = 0;
 };
 
 class Shares : public testing::Test {
@@ -54,7 +62,8 @@ class Shares : public testing::Test {
       uint32_t running = 0;
       for (FakeWorker& worker : workers_) {
         running += worker.running();
-        worker.used += worker.running() * kStep;
+        if (!worker.sleeps) worker.used += worker.running() * kStep;
+        if (!worker.is_suspended) worker.used += worker.lawless * kStep;
       }
       ASSERT_LE(running, kCores);
     }
@@ -141,6 +150,47 @@ TEST_F(Shares, LostTurnsAreToldApartByUser) {
   const CoreShares::Turns turns = shares_.take_turns(1);
   EXPECT_NEAR(seconds(turns.of_own_user), 2.5, 0.1);
   EXPECT_NEAR(seconds(turns.of_other_users), 5, 0.1);
+}
+
+TEST_F(Shares, ANarrowJobLosesAllTheTimeThatItWaits) {
+  for (uint32_t job = 0; job < 4 * kCores; ++job) add("ada", 1);
+  run_for(20s);
+  shares_.take_turns(1);
+  run_for(10s);
+  EXPECT_NEAR(seconds(shares_.take_turns(1).of_own_user), 7.5, 0.3);
+}
+
+TEST_F(Shares, AJobThatSleepsOnItsCoresPaysForThem) {
+  add("ada", kCores).sleeps = true;
+  const FakeWorker& other = add("bob", kCores);
+  run_for(5s);
+  EXPECT_NEAR(share_of(other), 0.5, 0.01);
+}
+
+TEST_F(Shares, AJobThatIgnoresItsGrantIsHeldToAboutItsShare) {
+  const FakeWorker& honest = add("ada", kCores);
+  for (const char* user : {"bob", "cy"}) add(user, kCores);
+  FakeWorker& greedy = add("eve", 0);
+  greedy.lawless = kCores;
+  for (const uint32_t claim : {0U, 1U, kCores}) {
+    greedy.claim = claim;
+    run_for(5s);
+    EXPECT_LT(share_of(greedy), 0.3) << claim;
+  }
+  EXPECT_EQ(honest.suspensions, 0);
+  greedy.lawless = 0;
+  run_for(2s);
+  EXPECT_FALSE(greedy.is_suspended);
+}
+
+TEST_F(Shares, NoJobIsSuspendedForItsLoopOrWhileItIsAlone) {
+  FakeWorker& job = add("ada", kCores);
+  job.lawless = kCores;
+  run_for(5s);
+  job.lawless = 1;
+  add("bob", kCores);
+  run_for(60s);
+  EXPECT_EQ(job.suspensions, 0);
 }
 
 }  // namespace

@@ -4,6 +4,9 @@
 
 #include "base/error.h"
 
+#include "worker/seam.h"
+#include "worker/tally_limits.h"
+
 namespace lazuli::node {
 namespace {
 
@@ -51,6 +54,21 @@ TEST(Tally, SenselessCountersAreRefused) {
   claimed.Clear();
   claimed.mutable_stats()->set_cpu_seconds(-1);
   EXPECT_THROW(take_from_worker(claimed), Error);
+}
+
+TEST(Tally, AWorkerKeepsToWhatItsNodeTakes) {
+  wire::Tally tally;
+  for (int note = 0; note < 10 * worker::kMaxNotes; ++note)
+    tally.mutable_stats()->add_notes(std::string(10 * worker::kMaxNoteBytes, 'x'));
+  wire::Timeline& timeline = *tally.add_timelines();
+  timeline.set_node(std::string(10 * worker::kMaxNameBytes, 'x'));
+  timeline.set_interval_ns(worker::Timeline::kFirstInterval / 1ns);
+  for (uint64_t place = 1; place <= 10 * worker::kMaxPlaces; ++place)
+    (*tally.mutable_waits())[place] = static_cast<double>(place);
+  EXPECT_THROW(take_from_worker(tally), Error);
+  worker::keep_to_limits(tally);
+  EXPECT_LT(tally.ByteSizeLong(), worker::kMaxNoticeBytes / 2);
+  EXPECT_TRUE(take_from_worker(tally).waits().contains(10 * worker::kMaxPlaces));
 }
 
 }  // namespace

@@ -84,6 +84,28 @@ TEST(FairShare, AUsersShortJobsDoNotStarveTheirLongOne) {
   EXPECT_GE(run(shares, {0, 501}, 100)[501], 97);
 }
 
+TEST(FairShare, ALongJobGetsAnEqualPartBesideASweepOfItsUser) {
+  for (const uint64_t at_once : {1, 2, 5}) {
+    FairShare shares;
+    // These are on the node, and have no work there.
+    for (uint64_t idle = 1; idle <= 20; ++idle) shares.add(UINT64_MAX - idle, "owner");
+    std::vector<uint64_t> ready;
+    uint64_t next = 0;
+    while (next <= at_once) shares.add(ready.emplace_back(next++), "owner");
+    std::map<uint64_t, int> got;
+    uint64_t job = 0;
+    for (int milliseconds = 0; milliseconds < 60'000; ++milliseconds) {
+      job = shares.choose(ready, job).value_or(0);
+      shares.charge(job, 1ms);
+      if (++got[job] < 150 || job == 0) continue;
+      shares.remove(job);
+      std::erase(ready, job);
+      shares.add(ready.emplace_back(next++), "owner");
+    }
+    EXPECT_NEAR(got[0], 60'000.0 / static_cast<double>(at_once + 1), 1000) << at_once;
+  }
+}
+
 TEST(FairShare, AUserOnFewNodesGetsMoreOfThisOneButAtMostHalf) {
   for (const auto& [breadth, expected_ms] : {std::pair{1.0, 2000}, {0.5, 3636}, {0.001, 10'000}}) {
     FairShare shares;

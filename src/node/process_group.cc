@@ -1,0 +1,97 @@
+#include "node/process_group.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+#include <string>
+
+#include "base/memory.h"
+#include "base/processor_time.h"
+
+namespace lazuli::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+size_t threads_of(pid_t process) {
+  // The folder has a link for each, and the usual two.
+  struct stat folder{};
+  return stat(fmt::format("/proc/{}/task", process).c_str(), &folder) == 0 && folder.st_nlink > 2
+             ? folder.st_nlink - 2
+             : 1;
+}
+
+Duration time_of_awaited_children(pid_t process) {
+  constexpr int kFieldsBefore = 13;  // From the end of its name, which may hold any byte.
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", process)), text, '\0');
+  std::istringstream fields(text.substr(text.rfind(')') + 1));
+  for (int field = 0; field < kFieldsBefore; ++field) fields >> text;
+  int64_t user_ticks = 0;
+  int64_t system_ticks = 0;
+  fields >> user_ticks >> system_ticks;
+  return Duration(1s) / sysconf(_SC_CLK_TCK) * (user_ticks + system_ticks);
+}
+
+// A page that several processes share is divided between them. The kernel visits every page for this.
+size_t proportional_bytes(pid_t process) {
+  std::ifstream summary(fmt::format("/proc/{}/smaps_rollup", process));
+  size_t kibibytes = 0;
+  for (std::string word; summary >> word && word != "Pss:";) continue;
+  summary >> kibibytes;
+  return kibibytes << 10;
+}
+
+}  // namespace
+
+ProcessGroup::ProcessGroup(pid_t leader) : leader_(leader) {}
+
+void ProcessGroup::find_children() {
+  of_ended_children_ = std::max(of_ended_children_, time_of_awaited_children(leader_.pid));
+  children_.clear();
+  std::error_code error;
+  for (fs::directory_iterator each("/proc", error); each != fs::directory_iterator(); each.increment(error)) {
+    if (pid_t pid = 0; absl::SimpleAtoi(each->path().filename().native(), &pid) && pid != leader_.pid &&
+                       getpgid(pid) == leader_.pid)
+      children_.emplace_back(pid);
+  }
+}
+
+void ProcessGroup::forget_ended_children() {
+  if (std::erase_if(children_, [&](const Member& child) { return getpgid(child.pid) != leader_.pid; }) > 0)
+    of_ended_children_ = std::max(of_ended_children_, time_of_awaited_children(leader_.pid));
+}
+
+size_t ProcessGroup::threads() const {
+  size_t count = threads_of(leader_.pid);
+  for (const Member& child : children_) count += threads_of(child.pid);
+  return count;
+}
+
+bool ProcessGroup::is_thread_of_leader(pid_t thread) const { return tgkill(leader_.pid, thread, 0) == 0; }
+
+// The clock of a child that has been waited for reads 0, so none counts twice.
+Duration ProcessGroup::processor_time() const {
+  const auto time_of = [](const Member& one) { return one.has_clock ? read_clock(one.clock) : Duration{}; };
+  Duration time = time_of(leader_) + of_ended_children_;
+  for (const Member& child : children_) time += time_of(child);
+  return most_time_ = std::max(most_time_, time);
+}
+
+bool ProcessGroup::children_hold_more_than(size_t bytes) const {
+  const auto is_more_by = [&](size_t (*measure)(pid_t)) {
+    size_t sum = 0;
+    for (const Member& child : children_) sum += measure(child.pid);
+    return sum > bytes;
+  };
+  return is_more_by(resident_bytes) && is_more_by(proportional_bytes);
+}
+
+}  // namespace lazuli::node

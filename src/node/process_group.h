@@ -1,0 +1,45 @@
+// A worker and its children, as the kernel sees them. A process counts until it has been waited for. One
+// thread.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstddef>
+#include <ctime>
+#include <vector>
+
+#include "base/time.h"
+
+namespace lazuli::node {
+
+class ProcessGroup {
+ public:
+  explicit ProcessGroup(pid_t leader);
+
+  // It goes through all of the machine's processes.
+  void find_children();
+  void forget_ended_children();
+
+  [[nodiscard]] size_t children() const { return children_.size(); }
+  [[nodiscard]] size_t threads() const;
+  [[nodiscard]] bool is_thread_of_leader(pid_t thread) const;
+  // With that of all the children that it has had, as far as the two calls above have seen them.
+  [[nodiscard]] Duration processor_time() const;
+  [[nodiscard]] bool children_hold_more_than(size_t bytes) const;
+
+ private:
+  struct Member {
+    explicit Member(pid_t process) : pid(process) { has_clock = clock_getcpuclockid(pid, &clock) == 0; }
+
+    pid_t pid;
+    clockid_t clock{};
+    bool has_clock;
+  };
+
+  Member leader_;
+  std::vector<Member> children_;
+  Duration of_ended_children_{};
+  mutable Duration most_time_{};
+};
+
+}  // namespace lazuli::node
