@@ -12,6 +12,7 @@
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 #include <optional>
 
 #include "base/descriptor.h"
@@ -47,6 +48,7 @@ Run run(std::vector<std::string> words, const fs::path& folder, const std::strin
   for (Descriptor& stream : streams) stream = Descriptor(memfd_create("cpp", MFD_CLOEXEC));
   const bool is_ready = std::ranges::all_of(streams, &Descriptor::valid) &&
                         pwrite(streams[0].get(), text.data(), text.size(), 0) == std::ssize(text);
+  std::signal(SIGCHLD, SIG_DFL);  // If the caller has it ignored, there is no status to wait for.
   const pid_t child = is_ready ? fork() : -1;
   if (child < 0) throw Error("cannot run the C preprocessor: {}", system_reason());
   if (child == 0) {
@@ -147,9 +149,7 @@ std::string without_marks(const std::string& output, const SourceFile& file, con
 
 std::string preprocess(const SourceFile& file, const Preprocessing& settings) {
   const fs::path folder = real_path(fs::path(file.name()).parent_path());
-  const TemporaryFolder headers(fs::temp_directory_path() / "lazuli-cpp-");
-  replace_file(headers.path() / "MachDeps.h", machine_header());
-  std::vector<fs::path> allowed{real_path(headers.path())};
+  std::vector<fs::path> allowed;
   std::ranges::transform(settings.allowed, std::back_inserter(allowed), real_path);
 
   std::vector<std::string> words{"-undef",
@@ -162,12 +162,19 @@ std::string preprocess(const SourceFile& file, const Preprocessing& settings) {
   std::ranges::copy(settings.macros, std::back_inserter(words));
   std::ranges::move(predefined_macros(settings.packages), std::back_inserter(words));
   for (const fs::path& path : settings.searched) words.push_back("-I" + real_path(path).string());
-  words.push_back("-I" + allowed[0].string());
   for (const fs::path& path : allowed) words.push_back("-fmacro-prefix-map=" + (path / "").string() + "=");
   words.emplace_back("-");
-  const Run done =
-      run(std::move(words), folder,
-          fmt::format("#line 1 \"{}\"\n{}", absl::CEscape(std::string(file.base_name())), file.text()));
+  const std::string input =
+      fmt::format("#line 1 \"{}\"\n{}", absl::CEscape(std::string(file.base_name())), file.text());
+  Run done = run(words, folder, input);
+  // Only this needs room on a disk.
+  std::optional<TemporaryFolder> headers;
+  if (done.errors.find("MachDeps.h: No such file") != std::string::npos) {
+    allowed.push_back(real_path(headers.emplace(fs::temp_directory_path() / "lazuli-cpp-").path()));
+    replace_file(allowed.back() / "MachDeps.h", machine_header());
+    words.push_back("-I" + allowed.back().string());
+    done = run(words, folder, input);
+  }
 
   // This comes first, since a message could quote the file. A path through /proc means another file here.
   std::string text = without_marks(done.output, file, [&](const std::string& name, size_t line) {

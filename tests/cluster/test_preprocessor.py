@@ -1,9 +1,11 @@
 """CPP gives what GHC's preprocessor gives, and no pragma that changes a program is passed over."""
 
 import random
+import signal
 import subprocess
 
 import pytest
+from harness import Lazuli
 
 CPP = "{-# LANGUAGE CPP #-}\n"
 NAMES = ["A", "B", "x", "y", "xy", "AB"]
@@ -99,3 +101,9 @@ def test_nothing_of_a_file_outside_the_program_is_shown(lazuli, program):
     program("#error private words\n", "outside.h")
     message = lazuli.fails(1, "eval", program(CPP + '#include "../outside.h"\n', "src/Main.hs"))
     assert "Main.hs:2: error: cannot find ../outside.h" in message and "private" not in message
+
+
+def test_it_needs_no_temporary_folder_and_a_caller_may_ignore_its_children(program, tmp_path):
+    client = Lazuli(TMPDIR=tmp_path / "absent").start("eval", program(CPP + "main = print __LINE__\n"),
+                                                      preexec_fn=lambda: signal.signal(signal.SIGCHLD, signal.SIG_IGN))
+    assert client.communicate(timeout=180) == (b"2\n", b"")

@@ -3,8 +3,8 @@
 import json
 import subprocess
 
-import pytest
 from harness import LAZULI, metrics_at, wait_for
+from known_bugs import machine_lacks
 from test_operations import free_addresses, service
 
 SMALL = ["--threads=1", "--node-memory=128M"]
@@ -14,7 +14,7 @@ UP = 'lazuli_node_up{node="m-0"} %d'
 def test_a_node_with_a_full_disk_is_up(make_cluster, tmp_path):
     isolated = ["unshare", "--map-root-user", "--mount"]
     if subprocess.run([*isolated, "true"], capture_output=True).returncode != 0:
-        pytest.skip("this machine does not allow namespaces")
+        machine_lacks("namespaces")
     cluster = make_cluster(1, *SMALL)
     address, = free_addresses(1)
     fill = 'mount -t tmpfs -o size=64k full "$0" && fallocate -l 64k "$0/all" && exec "$@"'
