@@ -1,9 +1,9 @@
 # A fast hash stood for a key, so one thing took another's value
 
-Cases: naming-1, naming-2, naming-3, design-1. Found by the tester of naming and the reviewer of the design, both models.
+Cases: naming-1, naming-2, naming-3, design-1, core-2. Found by the testers of naming and of the core, and the reviewer of the design, all models.
 
 **How it showed.** With no fault, a lazy trie of matrices under `parMap` saved a wrong sum (naming-2). `memo` gave another key's result, also under `eval`
-(naming-1). One memoised function gave another's results, or crashed on a value of another type (design-1). A snapshot gave back one array for another (naming-3).
+(naming-1). One memoised function gave another's results, or crashed on a value of another type (design-1). A snapshot gave back one array for another (naming-3), and so did a pushed entry (core-2).
 
 **Cause.** Entries, parts of values and frames of snapshots went by XXH3 alone. Beyond 240 bytes that has under 40 bits for inputs whose small differences
 lie 64 bytes apart. A memo table entered its keys only as XXH3's seed, which for 16 bytes is merely added to the input, and owners keep all tables' claims together.
@@ -25,4 +25,4 @@ lie 64 bytes apart. A memo table entered its keys only as XXH3's seed, which for
 - A procedure's fingerprint left out whether it is a thunk's, which the emitter reads. No two procedures are known to have met.
 - The compiler's cache knew a build by its size and its time, which two reproducible builds can share. It now goes by the linker's hash.
 
-**Tests.** `tests/unit/graph/identities_test.cc`, `tests/unit/snapshot/frames_test.cc`.
+**Tests.** `tests/unit/graph/identities_test.cc`, `tests/unit/snapshot/frames_test.cc`, and [those of look-alikes](testing-identities.md).

@@ -22,6 +22,9 @@ constexpr size_t kMostOutboxBytes = size_t{256} << 10;
 
 // In a table, a word is its 1 to 8 low bytes that are in use. A draft has a zero after its own, at least one.
 bool is_draft(std::string_view bytes) { return bytes.size() > 1 && bytes.back() == 0; }
+std::string_view unpadded(std::string_view bytes) {
+  return bytes.substr(0, bytes.find_last_not_of('\0') + 1);
+}
 
 bool is_word(Value flat) { return flat.is_immediate() || flat.kind() == Kind::Constructor; }
 uint64_t word_in(Value flat) { return flat.is_immediate() ? flat.payload() : flat.raw(0); }
@@ -130,7 +133,7 @@ void Service::store(Value ticket, Value value) {
     OpenEntry* const entry = entry_at(place);
     if (kAudit) {
       for (const std::string_view known : {place.value(), owned(key_in(ticket))})
-        if (!known.empty() && known != bytes) fail_audit();
+        if (!known.empty() && unpadded(known) != unpadded(bytes)) fail_audit();
     }
     using enum WriteOnceTable::Source;
     place.set_value(bytes, desks_[heap::this_evaluator()].is_needed ? kNeededWork : kSpeculation);

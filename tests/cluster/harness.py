@@ -27,6 +27,12 @@ def wait_for(condition, what, seconds=60):
     return value
 
 
+def crashes_in(logs):
+    """The lines that tell of a worker's SIGSEGV, SIGBUS or the like, which a repair or a rollback would hide."""
+    return [line for log in logs for line in log.read_text(errors="replace").splitlines()
+            if re.search(r"the worker of job \w+ crashed with signal", line)]
+
+
 def is_running(pid):
     try:
         return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
@@ -122,12 +128,14 @@ class Cluster(Lazuli):
     def __init__(self, folder, **environment):
         super().__init__(LAZULI_CLUSTER=folder, **environment)
         self.folder = folder
+        self.expects_crashes = str(LAZULI).endswith("-unsafe")
 
     def up(self, *options):
         self.ok("cluster", "up", self.folder, *options)
 
     def down(self):
         self.ok("cluster", "down", self.folder)
+        assert self.expects_crashes or crashes_in(Path(self.folder).glob("logs/node*.log")) == []
 
     def members(self):
         return {member["name"]: member for member in json.loads(self.ok("cluster", "ps", self.folder, "--json"))}

@@ -8,7 +8,7 @@ import sqlite3
 import struct
 from contextlib import closing, contextmanager
 
-from harness import Lazuli, wait_for
+from harness import crashes_in, Lazuli, wait_for
 
 MERGED = "merged from both peers"
 PAGE_BYTES = 16384
@@ -96,6 +96,7 @@ def replica_set(folder):
         replicas.up(0, 1, 2)
         replicas.node()
         yield replicas
+        assert crashes_in(folder.glob("*.log")) == []
     finally:
         replicas.stop(*replicas.processes, how=signal.SIGKILL)
 

@@ -13,7 +13,7 @@ UNKNOWN = 75
 CLIENT = "client"  # As an end of a link.
 STANDSTILL = re.compile(r"(\d{4}-\d\d-\d\dT[\d:.]+Z) .*stands still: (.*)")
 STANDSTILL_SECONDS = 10  # Before a node reports it.
-LOG_LINES = {"started": r"starting job (\w{64})"}
+LOG_LINES = {"death": r"the worker of job (\w+) crashed with signal", "started": r"starting job (\w{64})"}
 
 
 def digest(data):
@@ -29,7 +29,7 @@ class Event:
     fault    the fault named in `message` was upon the `member`s, and had been undone by the end
     away     the replica `member` was dead, paused or wholly cut off throughout
     cut      the `links` were cut, each for some of the time
-    death    `member` ended without being killed
+    death    `member` ended without being killed, or its log says that the worker of `job` crashed
     started  a node's log says that it ran `job`
     stood    a node's log says that a job stood still until `end`, and `message` what it waited for
     """

@@ -188,5 +188,13 @@ def test_a_standstill_is_timed_by_its_log(tmp_path):
     assert [(event.start, event.end, event.message) for event in read(log)] == [(70.5, 80.5, FOR_STORE)]
 
 
+def test_a_workers_crash_is_a_death(tmp_path):
+    log = tmp_path / "node0.log"
+    log.write_text("warning: the worker of job 1f was ended by signal 9\n")
+    assert rules_broken(SOUND + read(log)) == set()
+    log.write_text("warning: the worker of job 1f crashed with signal 11\n")
+    assert rules_broken(SOUND + read(log)) == {"no_process_dies_unless_killed"}
+
+
 def test_every_rule_is_shown_to_fire():
     assert {rule for rule, _ in BROKEN.values()} == {rule.__name__ for rule in RULES}

@@ -173,6 +173,12 @@ constexpr std::array kCharts{
     Line{"charts", "error 18", 8},
 };
 
+constexpr std::array kAlikes{
+    Line{"alikes", "memos 6000", 8},    Line{"alikes", "types 4000", 8},  Line{"alikes", "makers 6000", 8},
+    Line{"alikes", "tries 3000", 8},    Line{"alikes", "arrays 3000", 8}, Line{"alikes", "tables 4000", 8},
+    Line{"alikes", "searches 1000", 8},
+};
+
 constexpr std::array kSearches{
     Line{"tsp", "9 1", 8},
     Line{"jobshop", "4 4 2", 8},
@@ -183,6 +189,7 @@ constexpr std::array kSearches{
 std::span<const Line> lines_for(std::string_view text) {
   if (text == "minimise") return kSearches;
   if (text.starts_with("streams")) return kStreams;
+  if (text.starts_with("alikes")) return kAlikes;
   if (text.starts_with("charts")) return kCharts;
   if (text.starts_with("memos")) return kMemos;
   if (text.starts_with("losses")) return kLosses;
@@ -201,7 +208,8 @@ std::filesystem::path main_file(std::string_view folder) {
 }  // namespace
 
 std::vector<Shape> compile_shapes(std::string_view text) {
-  if (text.starts_with("tables") || text.starts_with("memos")) table::make_tables_tiny();
+  if (text.starts_with("tables") || text.starts_with("memos") || text.starts_with("alikes"))
+    table::make_tables_tiny();
   std::vector<Shape> shapes;
   for (const Line& line : lines_for(text)) {
     std::string name = fmt::format("{} {}", line.folder, line.arguments);

@@ -99,6 +99,7 @@ def test_orderly_drains_fail_no_job(make_cluster):
 def test_a_job_is_given_up_only_for_crashes(make_cluster, keeps_folder):
     """A signal from outside stands for a crash, which no known program causes."""
     cluster = make_cluster(1, "--threads=1", "--node-memory=256M")
+    cluster.expects_crashes = True
     job = cluster.submit("--time-limit=150", *ENDLESS)
     starts = 0
     while not has_ended(cluster, job):
