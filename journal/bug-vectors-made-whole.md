@@ -9,7 +9,7 @@ Cases: libs-5, public-4, public-5. Found by the testers of the library and of pu
 **Fix.** `!`, `!?`, `head`, `last`, `take`, `drop` and `dropWhile` read a vector that is not yet made as it comes. Zips walk lists beside indices. `filter` starts with room
 for at most 2^20 items, and doubles it. `IO` and `ST` pack their items in runs of 1,024.
 
-**What remains.** `++`, `cons`, `snoc`, `slice`, `tail` and `init` still make their vectors.
+**What remains.** `++`, `cons`, `snoc`, `slice`, `tail` and `init` still make their vectors. `test_the_head_of_a_pipeline_needs_no_vector` is expected to fail.
 
 **Tests.** `test_only_the_part_of_a_vector_that_is_kept_is_made` and `test_an_unboxed_vector_that_a_monad_makes_stays_unboxed` in `tests/programs/test_fold_memory.py`; `tests/programs/library/vector_parts.hs`.
 

@@ -17,6 +17,7 @@ import qualified Data.IntSet as IntSet
 import qualified Data.Map as Map
 import qualified Data.Set as Set
 import Data.Word
+import Lazuli.Chunks (ByteString (..))
 
 data PutM a = PutM Builder a
 
@@ -39,20 +40,20 @@ instance Semigroup a => Semigroup (PutM a) where
 instance Monoid a => Monoid (PutM a) where
   mempty = pure mempty
 
-newtype Get a = Get (Strict.ByteString -> Int -> Got a)
+newtype Get a = Get (Lazy.ByteString -> Int -> Got a)
 
--- | With the position after it.
-data Got a = Got !Int a
+-- | With the input and the position after it.
+data Got a = Got Lazy.ByteString !Int a
 
 instance Functor Get where
   fmap = liftM
 
 instance Applicative Get where
-  pure x = Get (\_ at -> Got at x)
+  pure x = Get (\text at -> Got text at x)
   (<*>) = ap
 
 instance Monad Get where
-  Get first >>= f = Get (\text at -> case first text at of Got next x -> case f x of Get rest -> rest text next)
+  Get first >>= f = Get (\text at -> case first text at of Got left next x -> case f x of Get rest -> rest left next)
 
 instance MonadFail Get where
   fail problem = Get (\_ at -> failAt at problem)
@@ -73,13 +74,10 @@ encode :: Binary a => a -> Lazy.ByteString
 encode x = case put x of PutM bytes _ -> toLazyByteString bytes
 
 decode :: Binary a => Lazy.ByteString -> a
-decode = run get . Lazy.toStrict
+decode text = case get of Get parse -> case parse text 0 of Got _ _ x -> x
 
 decodeFile :: Binary a => FilePath -> IO a
-decodeFile path = Strict.readFile path >>= \text -> pure $! run get text
-
-run :: Get a -> Strict.ByteString -> a
-run (Get parse) text = case parse text 0 of Got _ x -> x
+decodeFile path = Lazy.readFile path >>= \text -> pure $! decode text
 
 putWord8 :: Word8 -> Put
 putWord8 = put
@@ -93,9 +91,18 @@ emit bytes = PutM bytes ()
 -- | So many bytes, the highest first.
 number :: Num a => Int -> Get a
 {-# INLINE number #-}
-number n = Get $ \text at ->
-  let !word = Strict.foldl' (\high byte -> shiftL high 8 .|. fromIntegral byte) 0 (Strict.take n (Strict.drop at text))
-   in if at + n > Strict.length text then failAt at "not enough bytes" else Got (at + n) $! fromIntegral (word :: Int)
+number n = bytesAsInt n >>= \word -> pure $! fromIntegral word
+
+bytesAsInt :: Int -> Get Int
+bytesAsInt n = Get (\(Chunks chunks) at -> go at n 0 chunks)
+  where
+    go !at !_ !_ [] = failAt at "not enough bytes"
+    go at missing high (chunk : later)
+      | Strict.length chunk > missing = let !rest = Strict.drop missing chunk in Got (Chunks (rest : later)) (at + n) word
+      | Strict.length chunk == missing = Got (Chunks later) (at + n) word
+      | otherwise = go at (missing - Strict.length chunk) word later
+      where
+        !word = Strict.foldl' (\above byte -> shiftL above 8 .|. fromIntegral byte) high (Strict.take missing chunk)
 
 instance Binary Word8 where
   put = emit . word8

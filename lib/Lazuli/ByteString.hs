@@ -2,7 +2,7 @@
 
 -- | Slices of bytes, and reading and writing them without decoding.
 module Lazuli.ByteString
-  ( ByteString (..), byteAt, slice, whole, fromBytes, concatenate
+  ( ByteString (..), byteAt, slice, whole, fromBytes, concatenate, copyTo
   , rawContents, rawLine, rawFile, rawPieces, inputPieces, putRaw, logRaw
   ) where
 
