@@ -38,6 +38,7 @@ class Node : public net::Process, private store::NodeLink::Listener {
   void stop(Time now);
 
   [[nodiscard]] bool has_joined() const { return has_joined_; }
+  [[nodiscard]] bool is_in_cluster() const { return store_.is_in_cluster(); }
   [[nodiscard]] bool is_saving() const { return store_.saving(); }
   [[nodiscard]] const std::map<RunId, std::unique_ptr<Job>>& jobs() const { return jobs_; }
   // For tests.

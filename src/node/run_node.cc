@@ -122,7 +122,7 @@ std::optional<Hash> largest_job(const Node& node) {
 }
 
 NodeCounters counters_of(const Node& node) {
-  NodeCounters counters;
+  NodeCounters counters{.is_in_cluster = node.is_in_cluster()};
   for (const auto& [run, job] : node.jobs()) {
     ++counters.jobs;
     counters.roots += job->is_root() ? 1 : 0;

@@ -17,7 +17,7 @@ struct NodeCounters {
   size_t jobs = 0;
   size_t roots = 0;
   size_t used_bytes = 0;
-  bool is_in_cluster = true;
+  bool is_in_cluster = false;
 };
 
 struct NodeOptions {

@@ -520,6 +520,8 @@ Time NodeLink::step(Time now) { return impl_->executor_.run(now); }
 
 const std::vector<net::Peer>& NodeLink::members() const { return impl_->membership_.members(); }
 
+bool NodeLink::is_in_cluster() const { return impl_->membership_.is_current(); }
+
 bool NodeLink::may_be_listed(const net::Peer& node) const {
   if (impl_->leaving_) return false;
   return !impl_->membership_.is_current() || std::ranges::binary_search(members(), node);

@@ -80,6 +80,8 @@ class NodeLink {
 
   // Every node, this one too, sorted: so those of one machine are adjacent.
   [[nodiscard]] const std::vector<net::Peer>& members() const;
+  // Whether it is joined, just now, to a replica that has a majority.
+  [[nodiscard]] bool is_in_cluster() const;
   // False only if a replica that is in touch with this node, and has a majority, does not list it. Or if
   // this node has left, since it then hears of no more changes.
   [[nodiscard]] bool may_be_listed(const net::Peer& node) const;

@@ -26,6 +26,18 @@ def test_a_node_with_a_full_disk_is_up(make_cluster, tmp_path):
             machine.terminate()
 
 
+def test_a_node_is_down_while_it_reaches_no_replica(make_cluster, tmp_path):
+    cluster = make_cluster(1, *SMALL)
+    address, = free_addresses(1)
+    with service(cluster, tmp_path / "log", "node", "--name=m", "--nodes=1", *SMALL, "--data", tmp_path / "m",
+                 "--metrics", address):
+        wait_for(lambda: UP % 1 in metrics_at(address), "it to be up")
+        cluster.down()
+        wait_for(lambda: UP % 0 in metrics_at(address), "it to be down", 30)
+        cluster.up()
+        wait_for(lambda: UP % 1 in metrics_at(address), "it to be up again")
+
+
 def test_two_nodes_that_advertise_one_address_are_both_named(make_cluster, tmp_path):
     def both_are_named():
         done = cluster.call("cluster", "nodes", "--json")
