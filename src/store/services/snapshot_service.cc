@@ -13,8 +13,9 @@
 namespace lazuli::store {
 namespace {
 
-// The rank of a further record is when the job was first seen to have stopped.
-constexpr uint32_t kStopMark = kSnapshotSlots;
+// The ranks of two further records are when the job was first seen to have no record, and to have stopped.
+constexpr uint32_t kOrphanMark = kSnapshotSlots;
+constexpr uint32_t kStopMark = kOrphanMark + 1;
 constexpr uint64_t kDeletedRank = INT64_MAX;
 constexpr int kEpochBits = 32;
 
@@ -61,16 +62,20 @@ Task<Reply> SnapshotService::answer(const SnapshotRequest& request) {
   co_return reply;
 }
 
+// Otherwise another replica is asked.
+void SnapshotService::require_room(uint64_t bytes) const {
+  const uint64_t free_bytes = ledger_.free_bytes();
+  if (free_bytes < kLeastFreeBytes || stored_bytes_ + bytes > free_bytes / kFreeParts)
+    unavailable("the replicas have no room for snapshots: delete jobs that have stopped");
+}
+
 Task<> SnapshotService::commit(Hash job, SnapshotSlot slot) {
   if (slot.number() >= kSnapshotSlots || slot.rank() >= kDeletedRank) refuse("a snapshot is malformed");
   if (ledger_.has(Kind::kOutcome, job) || ledger_.has(Kind::kTombstone, job)) reject("the job has ended");
   const auto lease = ledger_.get_as<Lease>(key_of(Kind::kLease, job));
   if (lease && lease->attempt() > slot.rank() >> kEpochBits) reject("the job has another root");
   Record record = record_of(job, slot);
-  const uint64_t free_bytes = ledger_.free_bytes();
-  // The root then asks another.
-  if (free_bytes < kLeastFreeBytes || stored_bytes_ + record.value().size() > free_bytes / kFreeParts)
-    unavailable("the replicas have no room for snapshots");
+  require_room(record.value().size());
   co_await quorum_.write(std::move(record));
 }
 
@@ -123,6 +128,12 @@ Task<SnapshotService::Slots> SnapshotService::bequest_for(std::string user, cons
   if (seen.outcome->kind() < Outcome::PROGRAM_FAILURE) slots = co_await list(job, /*must_be_sure=*/true);
   if (slots.empty()) reject("job {} has no snapshot to go on from", job.hex());
   shares_.require_room_for_copy(user, slots.front().snapshot().output().size_bytes());
+  uint64_t bytes = 0;
+  for (const SnapshotSlot& slot : slots) bytes += slot.ByteSizeLong();
+  require_room(bytes);
+  // Many may come before the next sweep.
+  stored_bytes_ += bytes;
+  has_changed_ = true;
   co_return slots;
 }
 
@@ -180,19 +191,24 @@ Task<> SnapshotService::sweep() {
     stored_bytes_ += summary.value_bytes();
     if (is_snapshot(summary)) jobs.insert(folder_of(summary.key()));
   }
-  for (const Hash& job : jobs) co_await sweep_job(job);
+  for (const Hash& job : jobs) {
+    if (!co_await succeeds(sweep_job(job))) has_changed_ = true;
+  }
 }
 
-// A job that has no record was to resume another, and was never made.
+// A job that has no record was to resume another under an earlier release, and was never made.
 Task<> SnapshotService::sweep_job(Hash job) {
   const std::optional<Record> outcome = ledger_.summary(key_of(Kind::kOutcome, job));
   if (!outcome && ledger_.has(Kind::kJob, job)) co_return;
+  if (!outcome) {
+    if (co_await quorum_.fetch(key_of(Kind::kJob, job))) co_return;
+  }
   if (!outcome || outcome->rank() < Outcome::PROGRAM_FAILURE) {
-    const std::optional<Record> mark = ledger_.summary(slot_key(job, kStopMark));
+    const std::string key = slot_key(job, outcome ? kStopMark : kOrphanMark);
+    const std::optional<Record> mark = ledger_.summary(key);
     if (mark && clock_.unix_ms() < mark->rank() + kStoppedLife / 1ms) co_return;
     const View view = co_await quorum_.read({});
-    if (!mark)
-      co_return co_await quorum_.write(make_record(slot_key(job, kStopMark), latest_clock(view), {}));
+    if (!mark) co_return co_await quorum_.write(make_record(key, latest_clock(view), {}));
     if (earliest_clock(view) < mark->rank() + kStoppedLife / 1ms) co_return;
   }
   std::vector<Record> blanks;

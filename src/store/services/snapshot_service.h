@@ -31,6 +31,7 @@ class SnapshotService {
   void on_stored(const Record& record);
 
  private:
+  void require_room(uint64_t bytes) const;
   Task<> commit(Hash job, SnapshotSlot slot);
   Task<Slots> list(Hash job, bool must_be_sure = false);
   Task<Slots> list_for_root(Hash job);
@@ -46,7 +47,7 @@ class SnapshotService {
   Quorum& quorum_;
   DiskShares& shares_;
   const WallClock& clock_;
-  uint64_t stored_bytes_ = 0;  // At the last sweep.
+  uint64_t stored_bytes_ = 0;  // At the last sweep, with the bequests since.
   bool has_changed_ = true;    // Since then.
 };
 

@@ -1,5 +1,5 @@
-// What one replica's want of room may cost a job's snapshots: nothing.
-#include <gtest/gtest.h>
+// A job's snapshots go neither on one replica's word nor before their time.
+#include <gmock/gmock.h>
 
 #include "unit/store/world.h"
 
@@ -60,7 +60,64 @@ TEST_P(ShortReplica, DoesNotHaveTheFilesOfAResumedJobRemoved) {
   EXPECT_TRUE(may_remove_files());
 }
 
+TEST_P(ShortReplica, DoesNotHaveTheFilesOfAStoppedJobRemoved) {
+  disk_.room = SimDisk::Room::kNearlyFull;
+  ASSERT_EQ(commit(), "");
+  world_.run(world_.admin(), session_.cancel(job_));
+  EXPECT_FALSE(may_remove_files());
+}
+
 INSTANTIATE_TEST_SUITE_P(Snapshots, ShortReplica, testing::Values(0, 1, 2));
+
+void commit_bytes(World& world, const Hash& job, size_t bytes) {
+  Request request;
+  request.mutable_snapshot()->set_job(bytes_of(job));
+  SnapshotSlot& slot = *request.mutable_snapshot()->mutable_commit();
+  slot.set_rank(uint64_t{1000} << 32);
+  slot.mutable_snapshot()->add_parts()->set_bytes(std::string(bytes, 'x'));
+  world.run(world.admin(), world.admin().session->ask(request));
+}
+
+TEST(Snapshots, CopiesForResumedJobsKeepToTheQuota) {
+  World world;
+  Session& session = *world.admin().session;
+  for (size_t replica = 0; replica < kReplicas; ++replica) world.store.disk(replica).plenty_bytes = 130 << 20;
+  const Hash job = world.submit({.text = "forever"});
+  commit_bytes(world, job, 12 << 20);
+  world.run(world.admin(), session.cancel(job));
+  world.network.run_for(10s);
+  const Hash heir = world.run(world.admin(), session.resume(job, {}, "first"));
+  world.network.run_for(10s);
+  const auto resume_again = [&] { world.run(world.admin(), session.resume(job, {}, "second")); };
+  EXPECT_THAT(exit_of(resume_again), testing::StartsWith("69: the replicas have no room for snapshots"));
+
+  world.run(world.admin(), session.cancel(heir));
+  world.run(world.admin(), session.remove(heir));
+  world.network.run_for(10s);
+  EXPECT_EQ(exit_of(resume_again), "0");
+}
+
+TEST(Snapshots, LastAWeekFromTheStopThoughAReplicaSawThemBeforeTheirJob) {
+  const Toy toy{.text = "forever", .key = "key"};
+  const Hash job = World().submit(toy);
+  World world;
+  Session& session = *world.admin().session;
+  const auto resume_after = [&](Duration time) {
+    for (size_t replica = 0; replica < kReplicas; ++replica) world.store.set_clock(replica, time);
+    world.finish(world.submit({}));
+    world.network.run_for(20s);
+    return exit_of([&] { world.run(world.admin(), session.resume(job, {}, std::to_string(time.count()))); });
+  };
+  commit_bytes(world, job, 1);
+  world.network.run_for(20s);
+  ASSERT_EQ(world.submit(toy), job);
+  EXPECT_THAT(resume_after(8 * 24h), testing::HasSubstr("has not stopped"));
+
+  world.run(world.admin(), session.cancel(job));
+  world.network.run_for(20s);
+  EXPECT_EQ(resume_after(14 * 24h), "0");
+  EXPECT_THAT(resume_after(16 * 24h), testing::HasSubstr("has no snapshot"));
+}
 
 }  // namespace
 }  // namespace lazuli::store
