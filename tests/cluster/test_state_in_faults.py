@@ -12,7 +12,7 @@ def wait_for_snapshot(cluster, job):
     """Returns the job's status. It may also have ended first."""
     def ready():
         status = cluster.status(job)
-        return (status["state"] == "saved" or status["stats"].get("snapshots", 0) > 0) and status
+        return (status["state"] == "saved" or status["stats"].get("snapshots", 0) >= 2) and status
     return wait_for(ready, "a snapshot", seconds=150)
 
 
@@ -23,7 +23,7 @@ def are_alive(cluster, *but):
 # A key of the first run must name the same counter in the second, which gives out keys of its own.
 @pytest.mark.parametrize("counters", [10_000, 100_000])
 def test_references_that_sparks_gave_back_outlive_the_root(make_cluster, counters):
-    cluster = make_cluster(3, "--threads=1", "--node-memory=1G")
+    cluster = make_cluster(3, "--threads=1", "--node-memory=1G", LAZULI_SNAPSHOT_MILLISECONDS=250)
     command = [PROGRAMS / "Counters.hs", "--", counters, 600, 1_000_000]
     expected = cluster.ok("eval", *command)
 

@@ -210,7 +210,7 @@ TEST(Snapshots, ASlowRootHandsItsJobOver) {
     EXPECT_EQ(trial.stats().restarts(), 0);
     return seconds(took);
   };
-  EXPECT_LT(time(0), 1.25 * time(1));
+  EXPECT_LT(time(0), 1.1 * time(1));
 }
 
 TEST(Snapshots, AJobThatIsCancelledOrPassesItsLimitTakesALastOne) {
