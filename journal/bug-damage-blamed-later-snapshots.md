@@ -14,4 +14,4 @@ A writer whose copy fails writes a whole part at once, and `snapshot_age_seconds
 
 **Still open.** A shared folder has one copy. If the root is lost before a check has found the damage, both snapshots go.
 
-**Tests.** `Damage.*` in `progress_test`.
+**Tests.** `Damage.*` in `progress_test`. `Damage.ToABaseInTheSharedFolder*` shows what is open.

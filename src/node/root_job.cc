@@ -391,8 +391,6 @@ bool RootJob::has_lacked_nodes(const store::Stats& stats) const {
 
 void RootJob::explain_losses(store::Stats& stats) const {
   std::string& log = *stats.mutable_log();
-  if (director_.has_lost_key())
-    log.insert(0, "lazuli: a snapshot was passed over, because the cluster's key has been replaced\n");
   if (!restart_cause_.empty())
     log.insert(
         0, fmt::format("lazuli: the job has {}, because {}\n",

@@ -90,7 +90,7 @@ Duration patience_with_hosts(Duration work) { return patience_with_hindrances(wo
 Duration hindered_run_length(Duration so_far) { return std::clamp<Duration>(so_far / 2, 250ms, 15s); }
 
 Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint64_t> node_bytes,
-                      std::span<const size_t> homes) {
+                      std::span<const size_t> homes, bool have_disks) {
   const size_t parts = part_bytes.size();
   const size_t nodes = node_bytes.size();
   std::vector<size_t> order(parts);
@@ -131,7 +131,7 @@ Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint
   const double share = sum_of(part_bytes) / sum_of(node_bytes);
   if (is_overloaded || share > 0.5)
     placement.crowded_share = std::min(share + kDepositSlack, kMostCrowdedShare);
-  if (is_overloaded && share + kDepositSlack / 2 > kMostCrowdedShare) placement.fits = false;
+  if (is_overloaded && !have_disks && share + kDepositSlack / 2 > kMostCrowdedShare) placement.fits = false;
   if ((nodes < parts && is_tight) || is_overloaded)
     placement.wait = 30s;
   else if (3 * nodes < 2 * parts && nodes + 1 < parts)

@@ -78,9 +78,10 @@ struct Placement {
   double crowded_share = 0;
   Duration wait{};  // For more nodes to join, after the last one has.
 };
-// Other things being equal, a part goes to its node in `homes`, if that is one.
+// Other things being equal, a part goes to its node in `homes`, if that is one. Nodes that `have_disks` can
+// spill what none has room for.
 Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint64_t> node_bytes,
-                      std::span<const size_t> homes = {});
+                      std::span<const size_t> homes = {}, bool have_disks = false);
 
 struct Partnership {
   size_t wanted = 0;               // Copies, beside the writer's.

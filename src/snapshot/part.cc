@@ -20,11 +20,13 @@ std::string padding(size_t written_bytes, size_t plain_bytes) {
 
 }  // namespace
 
+std::string release_name() {
+  return fmt::format("{} {} {};", LAZULI_VERSION, kFormatVersion, code::kBlockVersion);
+}
+
 Hash fingerprint_of(std::span<const Hash> blocks) {
   ByteWriter out;
-  out.sized(LAZULI_VERSION);
-  out.varint(kFormatVersion);
-  out.varint(code::kBlockVersion);
+  out.sized(release_name());
   for (const Hash& block : blocks) {
     out.hash(block);
     const auto [address, first_slot] = code::Loader::instance().place_of(block);

@@ -17,6 +17,8 @@
 
 namespace lazuli::snapshot {
 
+// With its formats. No snapshot of another is loaded: it could hold a value that is wrong by now.
+std::string release_name();
 // Of this release, and of where these blocks and their constants lie. Frames hold addresses that no map
 // lists, so a part is of use only where this is the same.
 Hash fingerprint_of(std::span<const Hash> blocks);

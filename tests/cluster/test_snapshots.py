@@ -360,3 +360,4 @@ def test_a_job_does_not_wait_for_the_files_of_a_replaced_key(make_cluster):
     cluster.up()
     wait_for(lambda: cluster.status(job)["stats"]["restarts"] > 0, "the job to start again")
     assert "goes back to a snapshot" not in cluster.log("node0")
+    wait_for(lambda: "the cluster's key has been replaced" in cluster.ok("log", job), "the log to say why")

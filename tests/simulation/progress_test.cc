@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "base/file.h"
+#include "simulation/known_bug.h"
 #include "simulation/snapshot_site.h"
+#include "snapshot/part.h"
 
 namespace lazuli::simulation {
 namespace {
@@ -156,6 +158,56 @@ TEST(Restores, AJobWhoseFilesWereSweptStartsAgainAtOnceAndSaysWhy) {
   }
 }
 
+TEST(Restores, ASnapshotOfAnotherReleaseIsNotEvenLookedFor) {
+  SnapshotSite site(rounds(), {.is_shared = true});
+  site.network().set_tap([](const net::Address& /*receiver*/, net::Message& message) {
+    const size_t at = message.bytes.find(snapshot::release_name());
+    if (message.channel == net::Channel::kStore && at != std::string::npos) ++message.bytes[at];
+  });
+  site.run_for(10s);
+  site.kill_all();
+  site.run_for(1s);
+  site.network().set_tap({});
+  site.start_all();
+  EXPECT_TRUE(site.await_commits(1, 4s));
+  site.finish();
+  EXPECT_EQ(site.status().stats().restarts(), 1);
+  EXPECT_EQ(later_runs(site.status().stats()), 1);
+  EXPECT_THAT(site.status().stats().log(), HasSubstr("passed over, because another release wrote it"));
+}
+
+// 512 kB for each.
+Program shelves(size_t count) {
+  return Program::compile(fs::path(LAZULI_SOURCE_DIR) / "tests/simulation/Shelves.hs",
+                          {std::to_string(count), "32", "1000"});
+}
+
+auto small_from(size_t first) {
+  return [=](size_t node, node::Settings& settings) {
+    if (node >= first) settings.memory_limit_bytes = size_t{8} << 20;
+    settings.disk_bytes = 2 * settings.memory_limit_bytes;
+    settings.safe_points_per_run = 5000;
+  };
+}
+
+TEST(Restores, WhatNoNodeHasRoomForIsSpilled) {
+  const Program program = shelves(18);
+  SnapshotSite site(program, {.nodes = 2, .is_shared = true, .adjust = small_from(0)});
+  ASSERT_TRUE(site.await_heap_of(size_t{9} << 20));
+  site.kill_root();
+  expect_no_loss(site, 10min);
+}
+
+TEST(Restores, APartThatFitsNoNodeIsSplit) {
+  const Program program = shelves(32);
+  SnapshotSite site(program, {.nodes = 1, .is_shared = true, .adjust = small_from(1)});
+  ASSERT_TRUE(site.await_heap_of(size_t{15} << 20));
+  site.kill_root();
+  for (size_t node = 1; node <= 6; ++node) site.start_node(node);
+  ASSERT_TRUE(site.await_commits(1, 10min));
+  KNOWN_BUG(EXPECT_EQ(site.lost_seconds(), 0), "lost_seconds");
+}
+
 void expect_no_loss_in_drains(SnapshotSite& site) {
   ASSERT_TRUE(site.await_commits(3));
   const double lost_seconds = site.lost_seconds();
@@ -212,6 +264,15 @@ TEST(Damage, ABaseWithAFlippedBitIsWrittenAgain) {
     site.start_all();
     expect_no_loss(site, 5min);
   }
+}
+
+TEST(Damage, ToABaseInTheSharedFolderJustBeforeADeathLeavesOneSnapshot) {
+  SnapshotSite site(long_sparks(), {.nodes = 1, .is_shared = true});
+  ASSERT_TRUE(site.await_commits(10));
+  flip_bit(site.files().front(), 200);
+  site.start_all();
+  ASSERT_TRUE(site.await_commits(1));
+  KNOWN_BUG(EXPECT_TRUE(site.root_job()->spec().has_restore()), "has_restore");
 }
 
 TEST(Damage, APartnersCopyIsReplaced) {

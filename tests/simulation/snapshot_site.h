@@ -70,6 +70,10 @@ class SnapshotSite : private ScratchVault, public Cluster {
   bool await_commits(size_t count, Duration patience = 30s) {
     return run_until([this, wanted = commits_ + count] { return commits_ >= wanted; }, patience);
   }
+  bool await_heap_of(size_t bytes) {
+    return run_until([&] { return root_job() != nullptr && root_job()->director().heap_bytes() >= bytes; },
+                     1min);
+  }
   void finish() {
     run_for(1h);
     EXPECT_EQ(answer(), program().evaluate());

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "snapshot/part.h"
 #include "store/encoding.h"
 
 namespace lazuli::node {
@@ -21,17 +22,21 @@ constexpr int kMostUnexplainedCuts = 2;
 
 Duration duration_of(double seconds) { return std::chrono::duration_cast<Duration>(seconds * 1s); }
 
-// The store sees to it that the input is the same.
-Hash purpose_of(const wire::Spec& spec) {
+// The release comes first, so that the log can blame it. The store sees to it that the input is the same.
+std::string purpose_of(const wire::Spec& spec) {
   ByteWriter out;
   out.sized(spec.blocks());
   for (const std::string& argument : spec.arguments()) out.sized(argument);
   for (const uint64_t number : {spec.input_bytes(), uint64_t{spec.is_frugal()}, uint64_t{spec.is_in_order()}})
     out.varint(number);
-  return Hash::of(out.view());
+  return snapshot::release_name() + store::bytes_of(Hash::of(out.view()));
 }
 
 bool is_on_own_disks(const store::SnapshotPart& part) { return !part.keepers().empty(); }
+
+bool has_lone_copy(const store::SnapshotPart& part) {
+  return part.keepers_size() == 1 || std::ranges::any_of(part.bases(), has_lone_copy);
+}
 
 bool is_in_shared_folder(const store::SnapshotPart& part) {
   return part.has_file() && !is_on_own_disks(part);
@@ -107,13 +112,13 @@ Time Director::advance(Time now, bool is_running) {
 
 // A job that resumes one which had run out of memory goes on as leanly as that did.
 bool Director::adopt_purpose(const store::Snapshot& snapshot) {
-  if (snapshot.purpose() == purpose_.view()) return true;
+  if (snapshot.purpose() == purpose_) return true;
   if (!inherits_manner_) return false;
   wire::Spec lean = spec_;
   lean.set_is_frugal(true);
   for (const bool is_in_order : {false, true}) {
     lean.set_is_in_order(is_in_order);
-    if (snapshot.purpose() != purpose_of(lean).view()) continue;
+    if (snapshot.purpose() != purpose_of(lean)) continue;
     spec_.set_is_frugal(true);
     spec_.set_may_crawl(true);
     spec_.set_is_in_order(is_in_order);
@@ -136,7 +141,9 @@ void Director::choose(std::vector<store::SnapshotSlot> slots) {
     const bool needs_other_key = !snapshot.key_name().empty() &&
                                  snapshot.key_name() != context_.vault.key_name() &&
                                  std::ranges::any_of(snapshot.parts(), &store::SnapshotPart::has_file);
-    has_lost_key_ = has_lost_key_ || needs_other_key;
+    if (needs_other_key) unreadable_since_ = "the cluster's key has been replaced";
+    if (!snapshot.purpose().starts_with(snapshot::release_name()))
+      unreadable_since_ = "another release wrote it";
     if (snapshot.parts().empty() || needs_other_key ||
         !policy::may_restore(troubles_, snapshot.troubles(), &slot == &slots.front()) ||
         !adopt_purpose(snapshot))
@@ -171,7 +178,8 @@ policy::Placement Director::place_on(const std::vector<net::Peer>& nodes) const 
     node_bytes.push_back(
         std::min(job_bytes, odd != nullptr ? odd->memory_bytes() : context_.settings.memory_limit_bytes));
   }
-  return policy::place_parts(part_bytes, node_bytes, homes);
+  return policy::place_parts(part_bytes, node_bytes, homes,
+                             /*have_disks=*/context_.settings.disk_bytes > 0 && job_bytes == UINT64_MAX);
 }
 
 const store::OddNode* Director::oddity_of(const net::Peer& node) const {
@@ -404,7 +412,7 @@ void Director::commit(wire::Gathered gathered, Time now) {
   slot.set_rank(gathered.epoch());
   store::Snapshot& snapshot = *slot.mutable_snapshot();
   snapshot.set_folder(store::bytes_of(job_));
-  snapshot.set_purpose(store::bytes_of(purpose_));
+  snapshot.set_purpose(purpose_);
   snapshot.set_key_name(context_.vault.key_name());
   snapshot.mutable_parts()->Swap(&parts);
   snapshot.set_printed_bytes(source_.printed_bytes() + gathering_.own_summary().output_bytes());
@@ -421,6 +429,7 @@ void Director::commit(wire::Gathered gathered, Time now) {
     return end_cut("", now);
   }
   uses_own_disks_ = !detour_.empty() || std::ranges::any_of(snapshot.parts(), is_on_own_disks);
+  has_lone_copy_ = tree_.roster().size() > 1 && std::ranges::any_of(snapshot.parts(), has_lone_copy);
   state_ = State::kCommitting;
   context_.store.commit_snapshot(job_, std::move(slot), [answers = answers_](std::string refusal) {
     answers->refusal = std::move(refusal);
@@ -493,6 +502,9 @@ void Director::describe(store::Stats& stats, store::Progress& progress, Time now
   progress.set_is_root_slow(has_moved_);
   progress.set_hindered_seconds(seconds(hindered_));
   *progress.mutable_lessons() = lessons_;
+  if (!unreadable_since_.empty())
+    stats.mutable_log()->insert(
+        0, fmt::format("lazuli: a snapshot was passed over, because {}\n", unreadable_since_));
   const std::string wait = wait_to_explain(now);
   if (is_restoring()) {
     progress.set_waits_for_store(true);
@@ -502,7 +514,9 @@ void Director::describe(store::Stats& stats, store::Progress& progress, Time now
   if (!wait.empty()) {
     stats.add_notes("the job's progress would not outlive its nodes, since " + wait);
   } else if (uses_own_disks_) {
-    stats.add_notes("the job's progress would not outlive all of its nodes' disks, since " +
+    stats.add_notes(fmt::format("the job's progress would not outlive {} ",
+                                has_lone_copy_ ? "one of its nodes' disks, since no other takes a copy, and"
+                                               : "all of its nodes' disks, since") +
                     (detour_.empty() ? "they have no --snapshots folder"
                                      : "the --snapshots folder cannot be used: " + detour_));
   }

@@ -32,8 +32,6 @@ class Director {
   [[nodiscard]] bool has_source() const { return !source_.parts().empty(); }
   // It has yet to let the run go on, and may never.
   [[nodiscard]] bool is_restoring() const { return state_ < State::kResting || load_obstacle_.has_value(); }
-  // It has left out a snapshot whose files were sealed under another cluster key.
-  [[nodiscard]] bool has_lost_key() const { return has_lost_key_; }
   // It was to resume another job, and can use none of its snapshots.
   [[nodiscard]] bool has_lost_inheritance() const { return has_lost_inheritance_; }
   // The output that is in the store already, and how much of that the run will print again.
@@ -111,13 +109,13 @@ class Director {
   JobTree& tree_;
   Gathering& gathering_;
   Hash job_;
-  Hash purpose_;
+  std::string purpose_;
   uint32_t troubles_;
   uint64_t rollbacks_;
   bool is_first_run_;
   bool inherits_manner_;
   bool has_lost_inheritance_ = false;
-  bool has_lost_key_ = false;
+  std::string unreadable_since_;  // Why it has left out a snapshot that can never be read, if it has.
   State state_ = State::kResting;
   std::shared_ptr<Answers> answers_ = std::make_shared<Answers>();
   bool has_news_ = false;
@@ -139,7 +137,8 @@ class Director {
   FilesInUse files_;
   bool offered_doubtful_ = false;
   bool uses_own_disks_ = false;
-  std::string detour_;  // As in wire::Gathered.
+  bool has_lone_copy_ = false;  // Of some file, though the job has other nodes.
+  std::string detour_;          // As in wire::Gathered.
   bool has_lost_base_ = false;
   int fruitless_cuts_ = 0;  // In a row.
   uint32_t slot_ = 0;       // The next to be written.
