@@ -246,8 +246,21 @@ def check_that_it_goes_back(cluster, job):
 
 def test_parts_that_do_not_fit_wait_for_their_nodes(make_cluster, program):
     cluster = make_cluster(3, "--threads=1", "--node-memory=1G")
-    job = cluster.submit("--time-limit=150", "--memory=60M", program(HOLDING), "--", 3, 32)
-    await_snapshot(cluster, job, 96 << 20)
+
+    def start_with_a_spark_on_each_node():
+        """A node that has stolen two evicts one, and nothing ever demands it."""
+        job = cluster.submit("--time-limit=150", "--memory=60M", program(HOLDING), "--", 3, 32)
+
+        def is_settled():
+            stats = cluster.status(job)["stats"]
+            return (stats.get("tasks_evicted") or stats.get("snapshot_bytes", 0) >= 96 << 20) and stats
+
+        if not wait_for(is_settled, "a snapshot", seconds=150).get("tasks_evicted"):
+            return job
+        cluster.ok("cancel", job)
+        return None
+
+    job = wait_for(start_with_a_spark_on_each_node, "three parts", seconds=150)
     cluster.kill("node0", "node1", "node2")
     cluster.restart("node0")
     await_note(cluster, job, "too little memory for its parts")
