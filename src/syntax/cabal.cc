@@ -7,6 +7,7 @@
 
 #include "base/file.h"
 #include "syntax/cabal_conditions.h"
+#include "syntax/cabal_project.h"
 #include "syntax/cabal_sections.h"
 #include "syntax/extensions.h"
 #include "syntax/ghc_options.h"
@@ -29,6 +30,7 @@ class Reader {
     out_.lookup.package_folder = folder_;
     refuse_other_builds();
     read_packages();
+    refuse_project_settings(folder_, out_.package);
     read_folders();
     read_options();
     out_.exposed = modules("exposed-modules");

@@ -86,6 +86,8 @@ std::vector<ModuleFile> read_package(const fs::path& folder, const std::vector<s
   }
   if (cabal_files.size() > 1) throw Error("{} has several Cabal files", folder.string());
   if (cabal_files.empty()) {
+    if (exists(folder / "package.yaml"))
+      throw Error("{} has a package.yaml: run hpack to make its Cabal file", folder.string());
     const Lookup lookup{.folders = {folder}, .extensions = extensions};
     return read_all(folder, Walk(lookup).names(), lookup);
   }

@@ -105,6 +105,20 @@ def test_what_would_be_built_otherwise_is_refused_with_its_line(cluster, program
     assert f"p.cabal:{len(before.splitlines())}:" in cluster.fails(1, "push", folder)
 
 
+@pytest.mark.parametrize("text", ["package p\n  flags: +fast", "package *\n  ghc-options: -DA", "\nconstraints: p -a"])
+def test_so_is_a_project_that_changes_the_code(cluster, program, text):
+    harmless = "packages: .\nconstraints: q +a, p ==1.2\npackage q\n  flags: +fast\npackage p\n  ghc-options: -Wall\n"
+    folder, _ = write(program, HEAD + LIBRARY, {"@.hs": giving("top"), "cabal.project": harmless})
+    cluster.ok("push", folder)
+    program(text, "p/cabal.project.local")
+    assert "cabal.project.local:2:" in cluster.fails(1, "push", folder)
+
+
+def test_a_package_for_hpack_is_not_taken_for_a_plain_folder(cluster, program):
+    program("module Packed where\n", "p/Packed.hs")
+    assert "hpack" in cluster.fails(1, "push", program("default-extensions: Strict\n", "p/package.yaml").parent)
+
+
 def test_what_an_old_format_lacks_is_refused(cluster, program):
     text = HEAD.replace("3.0", ">= 1.10") + LIBRARY + "  if false\n  elif true\n    ghc-options: -XStrict\n"
     assert "cabal-version: 2.2" in cluster.fails(1, "push", write(program, text, {"@.hs": giving("top")})[0])

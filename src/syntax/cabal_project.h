@@ -1,0 +1,12 @@
+// The project files beside a Cabal file, which are not obeyed. Thread-safe.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+namespace lazuli::syntax {
+
+// Throws Error, with the line, if one sets the package's flags, or gives it an option that changes its code.
+void refuse_project_settings(const std::filesystem::path& folder, const std::string& package);
+
+}  // namespace lazuli::syntax
