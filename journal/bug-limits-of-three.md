@@ -1,6 +1,6 @@
 # Two lost disks, and a restart while one replica is away
 
-Cases: K1, K32. Both were on record as limits of the design.
+Cases: K1 and K32, later listed as K4 and K18. Both were on record as limits of the design.
 
 ## K1: two replicas lose data at once
 
@@ -14,7 +14,7 @@ cluster has that never took it.
 | Another source | What it gives |
 | --- | --- |
 | The job's record on the third replica | The result, by running the job again. That happens by itself (`test_k1_a_job_that_the_third_replica_knows_*`). So only a job that was also *submitted* while the third was away is lost |
-| The root node keeps the job and its result until all three have them | Not built. Any node's disk may be emptied at any time, and a node needs none, so it would change the odds and not the promise. It often shares a replica's machine |
+| The root node keeps the job and its result until all three have them | Built for results of up to 16 KiB, which most searches have (`src/store/witness.h`). It changes the odds and not the promise, since the node may stop too. A larger result would need the node's disk, which may be emptied at any time. It costs a read for each such job, and a request a second from each node, while a replica is away. A job that was deleted just before the loss can come back |
 | The client | It may have gone. Its files and the same `--id` give the same job again |
 
 So the only disks that are bound to keep anything are the replicas'. One of the three was out of reach from before the job existed, and the other two are destroyed.
@@ -40,6 +40,21 @@ exactly the same. An answer in the first is a stale answer in the second, so bot
 | A mark of a clean stop, or a counter, on the disk | An old disk has it too |
 | A counter in hardware that never goes back | A new assumption |
 | Writes wait until the third replica has them, or has been shut out by a lease | It rests on clocks, and the two that shut it out are A and C, one of which may forget |
-| A replica that is asked to stop first hands all that it has to the peer that stays | Not built. It would spare a planned restart, but not a crash |
+| A replica that is asked to stop first hands all that it has to the peer that stays | B cannot know that A had no life in between. A hands over, starts beside C while B is cut off, acknowledges a write, and is put back to the folder that it handed over. A mark in that folder could forbid such a life, but not one on an empty or older folder |
 
-**Tests.** `tests/cluster/test_store_loss.py` and `LossAlarm.*`. `test_k32_...` in `tests/cluster/test_store_damage.py` is expected to fail.
+Every history in which one replica is away and another has begun a new life since has such a twin, so none of them can be answered.
+
+## Others that stay open
+
+These have their numbers from the later list. Each test is expected to fail.
+
+| Case | Why it stays | Test |
+| --- | --- | --- |
+| K1: a machine that is resumed within 1 s denies what it had acknowledged | [It looks like a short pause](bug-resumed-replica.md) | `Limits.AReplicaThatIsResumed*` |
+| K6: a result that was saved while the backups ran is not whole | The backups lack its chunks. Running the job again would need an outcome to be taken back, which was not tried. [Inputs, data and running jobs are mended](bug-records-without-chunks.md) | `Limits.AResultThatWasSaved*` |
+| K15: under a btrfs quota a replica starts afresh | Only an index in private memory avoids the mapping, and a backup of a running replica needs the shared one | `test_a_replica_that_meets_a_btrfs_quota_*` |
+| K19: an outcome that two full, restarted replicas lack | [Either answer could be false](bug-full-disks.md) | `FullDisks.AnOutcomeThatTwoRestarted*` |
+| K37: a folder of 0.3.0 that shares no record with a peer is refused | It holds nothing that another cluster's could not | `test_an_old_folder_of_this_cluster_*` |
+| K47: another program takes the ballast's room | Room that a file gives up is free for all until the database takes it | `test_replicas_start_on_full_disks_*` |
+
+**Tests.** `tests/cluster/test_store_loss.py`, `LossAlarm.*` and `ThirdCopies.*`. `Limits.AResultOutlivesBoth*` and `test_a_result_is_read_with_one_replica_away_and_another_restarted` are expected to fail.

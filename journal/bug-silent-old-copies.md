@@ -4,7 +4,7 @@ Case: ledger-10 (K5). Shown by the tester of clients' records, a model.
 
 **Cause.** Only a folder that began empty or damaged counted as having lost data.
 
-**Fix.** Two witnesses, in `src/store/records/loss_alarm.h`. The three notes have an era, which they raise in step after each change, so an older copy is far behind. And a node that loses a replica asks
+**Fix.** Two witnesses, in `src/store/records/loss_alarm.h` and `src/store/witness.h`. The three notes have an era, which they raise in step after each change, so an older copy is far behind. And a node that loses a replica asks
 for the last outcome that it was told is stored.
 
 The position in a replica's log would not do for the era, since a deletion lowers it. A count of starts misses a backup of a running replica.

@@ -1,6 +1,6 @@
 # A stopped job lost its output, log or processor time
 
-Cases: ledger-12, ledger-2, ledger-3 and client-1. Found by the testers of clients' records and of the client, models.
+Cases: ledger-12, ledger-2, ledger-3, client-1, client-6 and client-7. Found by the testers of clients' records and of the client, models.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
@@ -9,7 +9,7 @@ Cases: ledger-12, ledger-2, ledger-3 and client-1. Found by the testers of clien
 | Cancelled in the queue, it kept no time or log (ledger-3) | Counters came only from a running root's report | The lease keeps both, and is written when a root is lost. Runs that ran short of memory count too, and so do jobs that are given up |
 | On nearly full disks its output vanished after 10 s (client-1) | The root gave up storing it | It waits, as for a result |
 
-`status` also took the size of the output from one replica alone, which may have had no room for it.
+`status` and `jobs` also took the size of the output from one replica alone, which may have had no room for it (client-6). The size now has a small record of its own. Until the root has stored it, `status` asks the root (client-7), and `jobs` may show less.
 
 **What cannot be kept.** Output after the last whole chunk and the last snapshot is only in the root's memory.
 

@@ -1,6 +1,7 @@
 // lazuli user add, revoke, list
 #include <nlohmann/json.hpp>
 
+#include "base/file.h"
 #include "cli/commands.h"
 #include "cli/exit.h"
 #include "cli/format.h"
@@ -11,6 +12,8 @@ namespace lazuli::cli {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr size_t kTrialBytes = 4096;
 
 struct UserOptions {
   ClusterOption cluster;
@@ -26,7 +29,8 @@ void add(const UserOptions& options) {
   // Adding a user revokes their last credential, so first make sure that the new one has somewhere to go.
   const fs::path file = options.output.empty() ? options.name + ".toml" : options.output;
   if (exists(file)) throw Error("{} exists: remove it, or choose another file with --output", file.string());
-  if (access(absolute(file).parent_path().c_str(), W_OK) != 0) throw Error("cannot write {}", file.string());
+  save_file(file, std::string(kTrialBytes, '\n'), 0600);
+  fs::remove(fs::canonical(file));
   net::ClusterConfig config = options.cluster.load();
   config.credential = config.credential.for_user(store::Client(config).add_user(options.name));
   config.save(file);

@@ -10,6 +10,7 @@
 #include "store/encoding.h"
 #include "store/job_meter.h"
 #include "store/membership.h"
+#include "store/witness.h"
 
 namespace lazuli::store {
 namespace {
@@ -90,7 +91,6 @@ class NodeLink::Impl {
                 std::string trace);
   Task<> deliver(Hash job, RootPointer root, Outcome outcome);
   Task<> store_outcome(const Hash& job, Root& root, Outcome outcome);
-  Task<> bear_witness();
   Task<> find_gone_data(Request request, std::function<void(const std::vector<Hash>&)> done);
   Task<> leave_remains(Hash job, RootPointer root);
   Task<> store_remains(const Hash& job, const Root& root, Attempt remains);
@@ -113,8 +113,7 @@ class NodeLink::Impl {
   std::map<Hash, RootPointer> roots_;
   std::map<Hash, RootPointer> ended_;   // Until their remains are stored.
   std::multimap<Hash, Time> fetching_;  // By job, since when.
-  std::optional<Hash> last_ended_;      // The job whose outcome the store acknowledged last.
-  std::deque<Hash> to_witness_;         // One task is asking about the first, unless there is none.
+  Witness witness_{executor_, caller_};
   Time measured_at_;
   Duration busy_at_measure_{};
   size_t deliveries_ = 0;
@@ -339,7 +338,6 @@ Task<> NodeLink::Impl::deliver(Hash job, RootPointer root, Outcome outcome) {
   const bool stored = co_await succeeds(store_outcome(job, *root, std::move(outcome)));
   roots_.erase(job);
   if (stored) {
-    last_ended_ = job;
     if (is_saved) root->result.reset();
     ended_[job] = root;
     listener_.on_saved(job, executor_.now());
@@ -358,21 +356,7 @@ Task<> NodeLink::Impl::store_outcome(const Hash& job, Root& root, Outcome outcom
   request.mutable_save()->set_job(bytes_of(job));
   request.mutable_save()->set_attempt(root.order.attempt());
   *request.mutable_save()->mutable_outcome() = std::move(outcome);
-  co_await caller_.call(std::move(request), ReplicaCaller::kForever);
-}
-
-Task<> NodeLink::Impl::bear_witness() {
-  for (; !to_witness_.empty(); to_witness_.pop_front()) {
-    Request request;
-    request.mutable_witness()->set_job(bytes_of(to_witness_.front()));
-    try {
-      const Reply reply = co_await caller_.call(std::move(request), ReplicaCaller::kForever);
-      // Each loss is told once.
-      if (reply.results_may_be_lost() && last_ended_ == to_witness_.front()) last_ended_.reset();
-    } catch (const StoreError& error) {
-      spdlog::info("{}", error.what());
-    }
-  }
+  witness_.on_acknowledged(job, co_await caller_.call(std::move(request), ReplicaCaller::kForever));
 }
 
 Task<> NodeLink::Impl::find_gone_data(Request request, std::function<void(const std::vector<Hash>&)> done) {
@@ -392,6 +376,8 @@ Task<> NodeLink::Impl::leave_remains(Hash job, RootPointer root) {
   while (!root->last_trace && executor_.now() < start + kTracePatience)
     co_await executor_.sleep(kPollInterval);
   if (!root->last_trace) give_trace(*root, {});
+  // Once the store has the manifest, a missing chunk ends a `watch`.
+  while (root->result && root->result->is_sending()) co_await executor_.sleep(kPollInterval);
   if (root->result && root->result->size_bytes() > 0) {
     Attempt remains;
     *remains.mutable_output() = root->result->so_far();
@@ -402,7 +388,6 @@ Task<> NodeLink::Impl::leave_remains(Hash job, RootPointer root) {
     remains.set_trace(root->last_trace.value_or(""));
     co_await store_remains(job, *root, std::move(remains));
   }
-  while (root->result && root->result->is_sending()) co_await executor_.sleep(kPollInterval);
   ended_.erase(job);
 }
 
@@ -508,12 +493,7 @@ void NodeLink::on_peer_lost(const net::Peer& peer, Time now) {
   impl_->executor_.set_now(now);
   impl_->membership_.on_peer_lost(peer);
   impl_->rpc_.on_peer_lost(peer);
-  // It may come back with less than it had.
-  if (!impl_->last_ended_ || std::ranges::count(impl_->caller_.replicas(), peer.address) == 0) return;
-  std::deque<Hash>& jobs = impl_->to_witness_;
-  if (jobs.size() > 1) jobs.pop_back();
-  jobs.push_back(*impl_->last_ended_);
-  if (jobs.size() == 1) impl_->executor_.spawn(impl_->bear_witness());
+  impl_->witness_.on_peer_lost(peer);
 }
 
 Time NodeLink::step(Time now) { return impl_->executor_.run(now); }

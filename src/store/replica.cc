@@ -41,7 +41,7 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
       modules_(ledger_, merger_, quorum_, compiler),
       pushes_(ledger_, quorum_, {quorum_, executor_, random_}, code_, modules_, clock_),
       users_(executor_, random_, ledger_, merger_, quorum_, dispatcher_, pushes_, data_),
-      submissions_(peers_, ledger_, merger_, quorum_, {quorum_, executor_, random_}, code_, dispatcher_,
+      submissions_(rpc_, peers_, ledger_, merger_, quorum_, {quorum_, executor_, random_}, code_, dispatcher_,
                    modules_, shares_, data_, clock_),
       jobs_(executor_, ledger_, merger_, quorum_, dispatcher_, shares_) {}
 
@@ -225,13 +225,26 @@ Reply Replica::find_gone_data(const Keys& folders) {
   return reply;
 }
 
-Task<Reply> Replica::hear_witness(Hash job) {
-  const JobView seen = co_await read_job(quorum_, job);
+Task<Reply> Replica::hear_witness(const Testimony& testimony) {
+  const Hash job = Hash::from_bytes(testimony.job());
+  const View view = co_await quorum_.read_from_all(
+      {key_of(Kind::kJob, job), key_of(Kind::kOutcome, job), key_of(Kind::kTombstone, job)});
   Reply reply;
-  if (seen.deleted || seen.outcome) co_return reply;
-  seen.view.require_certain();
-  loss_alarm_.raise();
-  reply.set_results_may_be_lost(true);
+  if (view.find(Kind::kTombstone, job) != nullptr) co_return reply;
+  if (view.find(Kind::kOutcome, job) == nullptr) {
+    view.require_certain();
+    loss_alarm_.raise();
+    reply.set_results_may_be_lost(true);
+  }
+  // The outcome is first, so that the job does not run again.
+  for (const Record& record : testimony.records()) {
+    if (!view.records.contains(record.key()) && is_intact(record)) co_await quorum_.write(record);
+  }
+  const auto has_all = [&](const std::vector<Record>& held) {
+    return std::ssize(held) == testimony.records_size();
+  };
+  reply.set_more(!testimony.records().empty() &&
+                 std::ranges::count_if(view.held, has_all) < std::ptrdiff_t{kReplicas});
   co_return reply;
 }
 
@@ -290,6 +303,8 @@ Task<Reply> Replica::answer_member(const net::Peer& from, Request& request) {
       loss_alarm_.advance_to(request.loss_alarm());
       *reply.mutable_note() = ledger_.note();
       break;
+    case Request::kListUnfinished:
+      co_return submissions_.list_unfinished(request.list_unfinished().name());
     case Request::kCopy:
       co_return merger_.answer_copy(request.copy());
     default:
@@ -319,7 +334,7 @@ Task<Reply> Replica::answer_when_serving(Request& request) {
       co_await jobs_.put_result(*request.mutable_put_result());
       break;
     case Request::kSave:
-      co_await jobs_.save(request.save());
+      reply = co_await jobs_.save(request.save());
       ++counters_.outcomes;
       break;
     case Request::kSnapshot:
@@ -327,7 +342,7 @@ Task<Reply> Replica::answer_when_serving(Request& request) {
     case Request::kFindGoneData:
       co_return find_gone_data(request.find_gone_data());
     case Request::kWitness:
-      co_return co_await hear_witness(Hash::from_bytes(request.witness().job()));
+      co_return co_await hear_witness(request.witness());
     case Request::kPutRemains:
       co_await jobs_.put_remains(request.put_remains());
       break;

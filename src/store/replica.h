@@ -42,7 +42,7 @@ class Replica : public net::Process {
   void watch_clock();
   [[nodiscard]] Reply list_nodes() const;
   Reply find_gone_data(const Keys& folders);
-  Task<Reply> hear_witness(Hash job);
+  Task<Reply> hear_witness(const Testimony& testimony);
   Task<> handle(Incoming incoming);
   Task<Reply> answer_user(const net::Peer& from, const net::Identity& identity, Request& request);
   Task<Reply> commit(const net::Identity& identity, const Commit& request);

@@ -37,7 +37,8 @@ def expect_warning(replicas, is_given):
 def destroy_both_copies(replicas, destroy=shutil.rmtree):
     replicas.stop(2)
     job = replicas.save("precious")
-    replicas.stop(0, 1)
+    replicas.stop(0, 1, "node")
+    replicas.node()
     for number in (0, 1):
         destroy(replicas.data(number))
     return job

@@ -119,6 +119,10 @@ Task<> Quorum::await_room_for_chunk() {
   chunk_turns_.leave();
 }
 
+bool Quorum::lacks_third() const {
+  return !std::ranges::all_of(peers_.others(), [this](size_t peer) { return peers_.up(peer); });
+}
+
 Task<> Quorum::write(Record record) {
   std::vector<Record> records;
   records.push_back(std::move(record));

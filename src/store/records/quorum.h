@@ -79,6 +79,7 @@ class Quorum {
   Reply answer_read(const Keys& keys);
 
   [[nodiscard]] Rule broken() const { return broken_; }
+  [[nodiscard]] bool lacks_third() const;
   [[nodiscard]] Time now() const { return rpc_.executor().now(); }
 
  private:

@@ -22,6 +22,7 @@ enum class Kind : char {  // Folder          Suffix            Rank            V
   kOutcome = 'O',         // job                               Outcome::Kind   Outcome
   kTrace = 'T',           // job                               attempt         bytes
   kPreview = 'V',         // job             see remains.h     size in bytes   Manifest, of an unsaved result
+  kPrinted = 'X',         // job                               its longest preview's size
   kSnapshot = 'Z',        // job             a slot            attempt, epoch  Snapshot, until it is deleted
   kChunk = 'C',           // job or upload   the chunk's hash  0               bytes
   kUpload = 'I',          // upload                            condemned       Upload
@@ -39,9 +40,9 @@ enum class Kind : char {  // Folder          Suffix            Rank            V
 // clang-format on
 
 inline constexpr std::array kBuriedKinds = {
-    Kind::kJob,      Kind::kProgram,  Kind::kLease,   Kind::kOutcome, Kind::kTrace,
-    Kind::kPreview,  Kind::kChunk,    Kind::kUpload,  Kind::kPromise, Kind::kJobProposal,
-    Kind::kProposal, Kind::kDecision, Kind::kSnapshot};
+    Kind::kJob,      Kind::kProgram,  Kind::kLease,    Kind::kOutcome, Kind::kTrace,
+    Kind::kPreview,  Kind::kChunk,    Kind::kUpload,   Kind::kPromise, Kind::kJobProposal,
+    Kind::kProposal, Kind::kDecision, Kind::kSnapshot, Kind::kPrinted};
 
 inline std::string prefix_of(Kind kind) { return {static_cast<char>(kind)}; }
 std::string key_of(Kind kind, const Hash& folder, std::string_view suffix = {});
@@ -59,8 +60,8 @@ inline bool is_bulky(Kind kind) {
          kind == Kind::kSnapshot;
 }
 
-// No answer is wrong for want of it.
-inline bool is_hint(Kind kind) { return kind == Kind::kLease; }
+// No job's state is wrong for want of it.
+inline bool is_hint(Kind kind) { return kind == Kind::kLease || kind == Kind::kPrinted; }
 
 Record make_record(std::string key, uint64_t rank, std::string value);
 // An upload's.

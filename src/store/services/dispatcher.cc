@@ -115,6 +115,14 @@ Dispatcher::JobPointer Dispatcher::track(const Hash& id, const JobRecord& record
   return job;
 }
 
+std::vector<Hash> Dispatcher::unfinished_jobs(const std::string& user) const {
+  std::vector<Hash> ids;
+  for (const auto& [id, job] : jobs_) {
+    if (job->record.user() == user) ids.push_back(id);
+  }
+  return ids;
+}
+
 Capacity Dispatcher::usual_capacity() const { return before_start_.at(now(), roster_.usual_capacity()); }
 
 void Dispatcher::plan() {
@@ -224,11 +232,23 @@ void Dispatcher::stop(const net::Peer& node, const Hash& id, uint64_t attempt) {
   rpc_.notify(node, request);
 }
 
+// After a restore, or the loss of two disks, nobody could see or cancel it.
+Task<> Dispatcher::stop_if_lost(net::Peer node, Hash id, uint64_t attempt) {
+  try {
+    const JobView seen = co_await read_job(quorum_, id);
+    if (!seen.job && seen.view.certain() && !jobs_.contains(id)) stop(node, id, attempt);
+  } catch (const StoreError& error) {
+    spdlog::debug("job {}: {}", id.hex(), error.what());
+  }
+  strays_.erase(id);
+}
+
 void Dispatcher::on_report(const net::Peer& node, const Attempt& report) {
   const Hash id = Hash::from_bytes(report.job());
   const auto found = jobs_.find(id);
   if (found == jobs_.end()) {
-    if (has_ended(id)) stop(node, id, report.attempt());
+    if (has_ended(id)) return stop(node, id, report.attempt());
+    if (strays_.insert(id).second) rpc_.executor().spawn(stop_if_lost(node, id, report.attempt()));
     return;
   }
   std::optional<Root>& root = found->second->root;

@@ -63,11 +63,14 @@ class Dispatcher {
   Task<> await_end(Hash id, Duration limit);
   // Returns at once unless the job's root has said that one is worth waiting for.
   Task<> await_last_snapshot(Hash id);
+  [[nodiscard]] bool lists_node_of(const Lease& lease) const {
+    return roster_.nodes().contains(net::Peer::from_bytes(lease.node()));
+  }
   Future<Reply> ask_root(const Lease& lease, const Request& request);
   // Adds what the root last reported.
   void describe(const Hash& id, JobStatus& status) const;
   [[nodiscard]] size_t unfinished_jobs() const { return jobs_.size(); }
-  [[nodiscard]] size_t unfinished_jobs(const std::string& user) const { return queue_.size(user); }
+  [[nodiscard]] std::vector<Hash> unfinished_jobs(const std::string& user) const;
   [[nodiscard]] uint64_t assignments() const { return assignments_; }
 
  private:
@@ -120,6 +123,8 @@ class Dispatcher {
   bool has_ended(const Hash& id);
   void stop(const net::Peer& node, const Hash& id, uint64_t attempt);
 
+  Task<> stop_if_lost(net::Peer node, Hash id, uint64_t attempt);
+
   void tell_breadth(Job& job, double breadth);
   void store_lease(const Job& job, const Lease& lease);
   void save_spending(Job& job);
@@ -163,6 +168,7 @@ class Dispatcher {
   std::map<Hash, JobPointer> jobs_;
   JobQueue queue_;           // Of the same jobs.
   std::vector<Hash> needy_;  // At the last patrol.
+  std::set<Hash> strays_;    // Unknown jobs whose roots have reported, while they are being looked up.
   std::multimap<Hash, Future<bool>> awaiting_end_;
   std::map<net::Peer, Time> shunned_until_;  // Lost roots, which the roster may still list.
   Time alone_at_ = Time::min();              // When both peers were last seen to be down.

@@ -360,11 +360,6 @@ size_t JobQueue::place_of(const Hash& id) const {
   return std::distance(waiting.begin(), waiting.lower_bound({job.submitted_unix_ms, id}));
 }
 
-size_t JobQueue::size(const std::string& user) const {
-  const auto found = users_.find(user);
-  return found == users_.end() ? 0 : found->second.waiting.size() + found->second.started.size();
-}
-
 double JobQueue::breadth(const std::string& user) const {
   uint64_t nodes = 0;
   for (const Hash& id : users_.at(user).started) nodes += jobs_.at(id).start.value().nodes_working;

@@ -76,7 +76,6 @@ class JobQueue {
   [[nodiscard]] bool has_waiting() const;
   // How many of its user's jobs wait before it.
   [[nodiscard]] size_t place_of(const Hash& id) const;
-  [[nodiscard]] size_t size(const std::string& user) const;
   [[nodiscard]] size_t user_count() const { return users_.size(); }
   // As in RootOrder.
   [[nodiscard]] double breadth(const std::string& user) const;

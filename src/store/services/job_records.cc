@@ -37,8 +37,9 @@ Task<std::string> read_program(Quorum& quorum, const JobRecord& job) {
 }
 
 Task<JobView> read_job(Quorum& quorum, Hash job) {
-  View view = co_await quorum.read({key_of(Kind::kTombstone, job), key_of(Kind::kJob, job),
-                                    key_of(Kind::kLease, job), key_of(Kind::kOutcome, job)});
+  View view =
+      co_await quorum.read({key_of(Kind::kTombstone, job), key_of(Kind::kJob, job), key_of(Kind::kLease, job),
+                            key_of(Kind::kOutcome, job), key_of(Kind::kPrinted, job)});
   co_return job_in(std::move(view), job);
 }
 

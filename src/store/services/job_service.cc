@@ -77,7 +77,7 @@ JobStatus JobService::status_of(const Hash& id, const JobRecord& job, const std:
       return ledger_.summary(key).value_or(Record()).rank();
     };
     status.mutable_progress()->set_result_bytes(
-        std::max(bytes_in(key_of(Kind::kPreview, id)), bytes_in(gathered_key(id))));
+        std::max(bytes_in(key_of(Kind::kPreview, id)), bytes_in(key_of(Kind::kPrinted, id))));
   }
   if (!outcome) dispatcher_.describe(id, status);
   status.mutable_stats()->set_compile_seconds(job.compile_seconds());
@@ -93,6 +93,11 @@ Reply JobService::report(const Hash& id, const JobView& seen, bool waiting) cons
   Reply reply;
   *reply.add_jobs() = status_of(id, job, seen.lease, seen.outcome);
   if (seen.outcome) *reply.mutable_result() = seen.outcome->result();
+  const Record* printed = seen.view.find(Kind::kPrinted, id);
+  if (printed != nullptr && seen.outcome && seen.outcome->kind() != Outcome::SAVED) {
+    Progress& progress = *reply.mutable_jobs(0)->mutable_progress();
+    progress.set_result_bytes(std::max(progress.result_bytes(), printed->rank()));
+  }
   return reply;
 }
 
@@ -104,14 +109,26 @@ Task<Reply> JobService::status(const net::Identity& identity, const GetStatus& r
     if (seen.outcome) co_return report(id, seen, true);
   }
   if (request.linger()) co_await dispatcher_.await_end(id, kLinger);
-  Reply reply = report(id, co_await look_up(identity, id, request.followed()), request.linger());
-  if (JobStatus& status = *reply.mutable_jobs(0); is_finished(status.state()) && status.state() != SAVED) {
-    // This replica may have had no room for them.
-    const View previews = co_await quorum_.read({key_of(Kind::kPreview, id), gathered_key(id)});
-    for (const auto& [key, preview] : previews.records)
-      status.mutable_progress()->set_result_bytes(std::max(status.progress().result_bytes(), preview.rank()));
+  const JobView seen = co_await look_up(identity, id, request.followed());
+  Reply reply = report(id, seen, request.linger());
+  if (seen.outcome && seen.outcome->kind() != Outcome::SAVED && seen.lease &&
+      !ledger_.has(Kind::kPreview, id) && dispatcher_.lists_node_of(*seen.lease)) {
+    const uint64_t bytes = co_await bytes_on_their_way(id, *seen.lease);
+    Progress& progress = *reply.mutable_jobs(0)->mutable_progress();
+    progress.set_result_bytes(std::max(progress.result_bytes(), bytes));
   }
   co_return reply;
+}
+
+// A root stores its output only after the outcome.
+Task<uint64_t> JobService::bytes_on_their_way(Hash id, Lease lease) {
+  Request peek;
+  peek.mutable_peek_output()->set_job(bytes_of(id));
+  const Reply reply = co_await dispatcher_.ask_root(lease, peek);
+  if (reply.running()) co_return reply.result().size_bytes();
+  const View view = co_await quorum_.read({key_of(Kind::kPrinted, id)});
+  const Record* printed = view.find(Kind::kPrinted, id);
+  co_return printed == nullptr ? 0 : printed->rank();
 }
 
 Task<Reply> JobService::list(const net::Identity& identity, const Page& page) {
@@ -246,18 +263,25 @@ Task<> JobService::put_result(PutChunk& request) {
   refuse("{}", failure.error());
 }
 
-Task<> JobService::save(const Save& request) {
+Task<Reply> JobService::save(const Save& request) {
   if (co_await has_lost_chunks(quorum_, request.outcome().result()))
     reject("a part of the result has been lost");
-  co_await settle(quorum_, Hash::from_bytes(request.job()), request.outcome(), request.attempt());
+  const Hash id = Hash::from_bytes(request.job());
+  co_await settle(quorum_, id, request.outcome(), request.attempt());
+  Reply reply;
+  if (!quorum_.lacks_third() || !request.outcome().result().chunks().empty()) co_return reply;
+  const JobView seen = co_await read_job(quorum_, id);
+  if (seen.job && seen.outcome && seen.outcome->result().chunks().empty()) {
+    for (const Kind kind : {Kind::kOutcome, Kind::kJob}) *reply.add_records() = *seen.view.find(kind, id);
+  }
+  co_return reply;
 }
 
 Task<> JobService::put_remains(const Attempt& remains) {
   const Hash id = Hash::from_bytes(remains.job());
   std::vector<Record> records;
   if (const Manifest& output = remains.output(); output.size_bytes() > 0)
-    records.push_back(
-        make_record(key_of(Kind::kPreview, id), output.size_bytes(), output.SerializeAsString()));
+    records = preview_records(key_of(Kind::kPreview, id), output);
   if (!remains.trace().empty())
     records.push_back(make_record(key_of(Kind::kTrace, id), remains.attempt(), remains.trace()));
   return quorum_.write(std::move(records));

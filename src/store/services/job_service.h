@@ -42,8 +42,9 @@ class JobService {
   Task<Reply> input_chunk(const GetChunk& request);
   // Fails the job instead, if its user has no room.
   Task<> put_result(PutChunk& request);
-  // Refuses a result whose chunks have been lost, so that the job runs again.
-  Task<> save(const Save& request);
+  // Refuses a result whose chunks have been lost, so that the job runs again. The reply has the records that
+  // the root is to keep: see Note [Third copies].
+  Task<Reply> save(const Save& request);
   Task<> put_remains(const Attempt& remains);
 
   [[nodiscard]] JobStatus status_of(const Hash& id, const JobRecord& job, const std::optional<Lease>& lease,
@@ -56,6 +57,7 @@ class JobService {
   Task<JobView> look_up(const net::Identity& identity, Hash id, bool followed = false);
   [[nodiscard]] Reply report(const Hash& id, const JobView& seen, bool waiting) const;
   [[nodiscard]] bool may_show(const View& view, const JobRecord& job) const;
+  Task<uint64_t> bytes_on_their_way(Hash id, Lease lease);
   Task<Reply> unsaved_output(const JobView& seen, const GetOutput& request);
   Task<> share_outcomes(Reply& page, std::vector<Record> unshared);
   Task<> drop_uncertain(Reply& page);

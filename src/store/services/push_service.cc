@@ -205,10 +205,13 @@ Task<Reply> PushService::push(const net::Identity& identity, Asker asker, const 
     const std::optional<Record> owner = co_await quorum_.fetch(key_of(Kind::kDecision, Hash::of(name)));
     if (owner && owner->value() != asker.user) reject("module {} belongs to {}", name, owner->value());
   }
-  for (const Source& source : request.sources()) {
-    const Question ownership{Hash::of(source.module())};
+  // In one order, so that of two users who push at once, the one who gets their first common name gets all.
+  std::set<std::string> names;
+  for (const Source& source : request.sources()) names.insert(source.module());
+  for (const std::string& name : names) {
+    const Question ownership{Hash::of(name)};
     const std::string owner = (co_await decider_.decide(ownership, asker.user)).value_or("nobody");
-    if (owner != asker.user) reject("module {} belongs to {}", source.module(), owner);
+    if (owner != asker.user) reject("module {} belongs to {}", name, owner);
   }
 
   ModuleVersion common;

@@ -43,6 +43,12 @@ Record place_record(const Record& chunk, uint64_t index) {
 
 std::string gathered_key(const Hash& job) { return key_of(Kind::kPreview, job, Hash().view()); }
 
+std::vector<Record> preview_records(std::string key, const Manifest& output) {
+  const Hash job = folder_of(key);
+  return {make_record(std::move(key), output.size_bytes(), output.SerializeAsString()),
+          make_record(key_of(Kind::kPrinted, job), output.size_bytes(), {})};
+}
+
 Task<Manifest> gather_output(Quorum& quorum, Hash job) {
   Manifest output = co_await read_places(quorum, job);
   for (uint32_t number = 0; number < kSnapshotSlots; ++number) {
@@ -54,8 +60,7 @@ Task<Manifest> gather_output(Quorum& quorum, Hash job) {
     }
   }
   if (output.size_bytes() > 0) {
-    co_await succeeds(
-        quorum.write(make_record(gathered_key(job), output.size_bytes(), output.SerializeAsString())));
+    co_await succeeds(quorum.write(preview_records(gathered_key(job), output)));
   }
   co_return output;
 }

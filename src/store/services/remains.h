@@ -16,6 +16,8 @@ std::string slot_key(const Hash& job, uint32_t number);
 
 Record place_record(const Record& chunk, uint64_t index);
 std::string gathered_key(const Hash& job);
+// With a record of its size, which even a replica that has no room for the preview takes.
+std::vector<Record> preview_records(std::string key, const Manifest& output);
 // Also stores it, if there is room.
 Task<Manifest> gather_output(Quorum& quorum, Hash job);
 

@@ -1,10 +1,14 @@
 #include "store/services/submit_service.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
+
 namespace lazuli::store {
 namespace {
 
 // Clocks that differ by less may only have been read at different moments.
 constexpr uint64_t kClockSlackMs = 20;
+constexpr Duration kCountPatience = 200ms;
 
 [[noreturn]] void refuse_swept() { refuse("the upload was pruned before it had ended"); }
 
@@ -130,14 +134,40 @@ JobRecord SubmitService::describe(const net::Identity& identity, const Commit& r
   return job;
 }
 
+Reply SubmitService::list_unfinished(const std::string& user) const {
+  Reply reply;
+  for (const Hash& job : dispatcher_.unfinished_jobs(user)) reply.add_data(bytes_of(job));
+  for (auto [each, end] = making_.equal_range(user); each != end; ++each)
+    reply.add_data(bytes_of(each->second));
+  return reply;
+}
+
+// Each submission is listed before it counts the others, so of two at once at least one counts both.
+Task<> SubmitService::require_place(std::string user) {
+  absl::flat_hash_set<std::string> jobs;
+  const auto count = [&](const Reply& listed) {
+    jobs.insert(listed.data().begin(), listed.data().end());
+    if (jobs.size() > kMaxUnfinishedJobs)
+      refuse("{} has {} unfinished jobs, which is the limit", user, kMaxUnfinishedJobs);
+  };
+  count(list_unfinished(user));
+  Request request;
+  request.mutable_list_unfinished()->set_name(user);
+  std::vector<Future<Reply>> calls;
+  for (const size_t peer : peers_.others()) {
+    if (peers_.up(peer)) calls.push_back(rpc_.call(peers_.peer(peer), request, kCountPatience));
+  }
+  for (const Future<Reply>& call : calls) count(co_await call);
+}
+
 Task<JobRecord> SubmitService::create(const net::Identity& identity, const Commit& request, Hash id,
                                       const JobView& seen) {
   JobRecord job = describe(identity, request, seen);
   seen.view.require_room();
   shares_.require_room(job.user());
-  if (!identity.is_member() && dispatcher_.unfinished_jobs(job.user()) >= kMaxUnfinishedJobs) {
-    refuse("{} has {} unfinished jobs, which is the limit", job.user(), kMaxUnfinishedJobs);
-  }
+  const auto entry = making_.emplace(job.user(), id);
+  const absl::Cleanup made = [&] { making_.erase(entry); };
+  if (!identity.is_member()) co_await require_place(job.user());
   job.set_user_serial(identity.serial);
   if (identity.is_member() && job.user() != kOperator)
     job.set_user_serial((co_await read_user(quorum_, job.user())).user.serial());

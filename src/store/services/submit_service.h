@@ -26,10 +26,11 @@ namespace lazuli::store {
 
 class SubmitService {
  public:
-  SubmitService(const Peers& peers, Ledger& ledger, Merger& merger, Quorum& quorum, Decider decider,
+  SubmitService(Rpc& rpc, const Peers& peers, Ledger& ledger, Merger& merger, Quorum& quorum, Decider decider,
                 CodeService& code, Dispatcher& dispatcher, ModuleService& modules, DiskShares& shares,
                 DataService& data, const WallClock& clock)
-      : peers_(peers),
+      : rpc_(rpc),
+        peers_(peers),
         merger_(merger),
         quorum_(quorum),
         decider_(decider),
@@ -48,6 +49,7 @@ class SubmitService {
   Task<> put_input(const net::Identity& identity, PutChunk& request);
   // The request has passed check_limits.
   Task<Reply> commit(const net::Identity& identity, const Commit& request);
+  [[nodiscard]] Reply list_unfinished(const std::string& user) const;
   // For a submission that will not be committed.
   Task<> discard_upload(const net::Identity& identity, std::string_view nonce);
   Task<> sweep_uploads(const net::Identity& identity, std::chrono::milliseconds least_age) {
@@ -56,11 +58,13 @@ class SubmitService {
 
  private:
   Task<JobRecord> create(const net::Identity& identity, const Commit& request, Hash id, const JobView& seen);
+  Task<> require_place(std::string user);
   Task<Mended> mend(const Commit& request, Hash upload, const JobView& seen);
   [[nodiscard]] uint64_t stamp(uint64_t client_ms, const View& view) const;
   [[nodiscard]] JobRecord describe(const net::Identity& identity, const Commit& request,
                                    const JobView& seen) const;
 
+  Rpc& rpc_;
   const Peers& peers_;
   const Merger& merger_;
   Quorum& quorum_;
@@ -72,6 +76,7 @@ class SubmitService {
   DiskShares& shares_;
   DataService& data_;
   const WallClock& clock_;
+  std::multimap<std::string, Hash> making_;  // Jobs that may be about to exist, by user.
 };
 
 }  // namespace lazuli::store

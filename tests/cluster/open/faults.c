@@ -2,6 +2,7 @@
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
+#include <fcntl.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -61,6 +62,18 @@ int statvfs(const char* path, struct statvfs* usage) {
   const int result = ((typeof(&statvfs))dlsym(RTLD_NEXT, "statvfs"))(path, usage);
   if (result == 0 && is_on("quota")) usage->f_bavail = usage->f_bfree = 1 << 20;
   return result;
+}
+
+/* Another program at once takes the room that a file gives up. */
+int truncate(const char* path, off_t bytes) {
+  const int result = syscall(SYS_truncate, path, bytes);
+  if (result != 0 || !is_on("hog")) return result;
+  char page[4096] = {0};
+  snprintf(page, sizeof page, "%s-hog", path);
+  const int hog = open(page, O_WRONLY | O_CREAT | O_APPEND, 0600);
+  for (int pages = 0; pages < 8192 && write(hog, page, sizeof page) > 0;) ++pages;
+  close(hog);
+  return 0;
 }
 
 /* Only code needs fixed addresses. */

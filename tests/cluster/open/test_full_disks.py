@@ -185,6 +185,24 @@ def test_disks_that_are_full_by_quota_delete_and_later_take_jobs(lab):
         assert comes_true(lambda: refused(lab, large) == [], seconds=60)
 
 
+@in_lab(nodes=1, disk_mb=200)
+def test_a_result_is_read_and_deleted_though_a_disk_at_its_quota_had_missed_it(lab):
+    faults = Faults(lab.folder)
+    lab.operator.environment |= faults.environment
+    start(lab)
+    lab.replicas[2].drain()
+    small = [save(lab, *SHORT) for _ in range(3)]
+    with faults.having("quota"):
+        lab.replicas[1].drain()
+        for replica in lab.replicas[1:]:
+            sql(replica.data / "store.db", "PRAGMA wal_checkpoint(TRUNCATE)")
+            (replica.data / "store.db-shm").unlink(missing_ok=True)
+            leave_free(replica)
+            replica.start()
+        assert comes_true(lambda: refused(lab, ["result", small[2]]) == [], seconds=60)
+        assert refused(lab, ["result", small[0]], ["delete", small[1]], ["jobs"]) == []
+
+
 @in_lab(nodes=1, disk_mb=600)
 def test_a_result_waits_for_two_disks_that_are_full_for_a_moment(lab):
     start(lab)

@@ -55,6 +55,24 @@ TEST(Membership, ANodeLeavesAReplicaThatTookAJoinWhichSeemedToFail) {
   EXPECT_THAT(left, testing::ElementsAre(first.value()));
 }
 
+TEST(Pushes, OfTwoUsersWhoRaceForTheSameNamesOneGetsAll) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    DataWorld world(seed, 0);
+    const std::array users{world.connect(world.add_user("ada")), world.connect(world.add_user("bob"))};
+    std::array names{"A", "B"};
+    for (const World::User& user : users) {
+      Program package;
+      for (const char* name : names) *package.add_sources() = source_of(name, user.name);
+      world.spawn(user, quietly(user.session->push(package, "")));
+      std::ranges::reverse(names);
+    }
+    world.network.run_for(5s);
+    Request request;
+    request.mutable_list_modules();
+    EXPECT_EQ(ask(world, request).modules_size(), 2) << seed;
+  }
+}
+
 TEST(Pushes, ARepeatGivesEachModuleOfItsPackageASecondCopy) {
   DataWorld world(1, 0);
   Program package;

@@ -54,6 +54,33 @@ TEST(OldCopies, IfItLeftBeforeTheyWereMadeANodeShowsTheLoss) {
   }
 }
 
+TEST(ThirdCopies, ARootGivesBackTheResultsThatTwoLostDisksHeld) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    DataWorld world(seed);
+    world.store.kill(2);
+    world.network.run_for(100ms);
+    std::vector<Hash> jobs;
+    while (jobs.size() < 6) world.wait(jobs.emplace_back(world.submit({})));
+    world.run(world.admin(), world.admin().session->remove(jobs.back()));
+    jobs.pop_back();
+    world.network.run_for(10s);
+    world.restart_all([&](size_t replica) {
+      if (replica != 2) world.store.disk(replica).wipe();
+    });
+    for (const Hash& job : jobs) EXPECT_EQ(world.result(job), Toy().output());
+    EXPECT_EQ(world.jobs().size(), jobs.size());
+    EXPECT_EQ(warnings(world), kReplicas);
+
+    size_t offers = 0;
+    tap_requests(world, [&](const net::Address&, const net::Message&, const Request& request) {
+      offers += request.has_witness() ? 1 : 0;
+      return true;
+    });
+    world.network.run_for(10s);
+    EXPECT_EQ(offers, 0);
+  }
+}
+
 TEST(OldCopies, OneAtATimeGivesNoWarning) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     DataWorld world(seed, 1);

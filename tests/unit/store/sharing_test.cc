@@ -1,7 +1,6 @@
 // Several users on one store: credentials, limits and pushed modules.
 #include <gmock/gmock.h>
 
-#include "simulation/known_bug.h"
 #include "unit/store/world.h"
 
 namespace lazuli::store {
@@ -48,10 +47,20 @@ TEST_F(Sharing, SubmissionsAtOnceDoNotPassTheLimitOfUnfinishedJobs) {
   const auto submit = [](Session& session, Submission submission) -> Task<> {
     co_await succeeds([](Task<Hash> task) -> Task<> { co_await task; }(session.submit(submission, "ann")));
   };
+  std::vector<World::User> racers;
+  for (size_t replica = 0; replica < kReplicas; ++replica) {
+    const World::User racer = world.connect(ann.identity);
+    for (const size_t step : {1, 2})
+      world.network.cut(racer.address, world.store.addresses()[(replica + step) % kReplicas]);
+    world.run(racer, racer.session->list());
+    racers.push_back(racer);
+  }
+  for (const World::User& racer : racers) world.spawn(racer, submit(*racer.session, endless.submission()));
+  world.network.run_for(1s);
   for (int racer = 0; racer < 2; ++racer) world.spawn(ann, submit(*ann.session, endless.submission()));
   world.network.run_for(1s);
   EXPECT_THAT(exit_of([&] { world.submit(endless, ann); }), HasSubstr("which is the limit"));
-  KNOWN_BUG(EXPECT_EQ(world.run(ann, ann.session->list()).jobs.size(), kMaxUnfinishedJobs), "1001");
+  EXPECT_EQ(world.run(ann, ann.session->list()).jobs.size(), kMaxUnfinishedJobs);
 }
 
 TEST_F(Sharing, AnotherUsersJobDoesNotExist) {

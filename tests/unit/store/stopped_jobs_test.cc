@@ -90,6 +90,17 @@ TEST_F(StoppedJob, AReplicaThatHadNoRoomForItsOutputKnowsTheSize) {
   pass(5s);
   const World::User user = world.connect_only_to(0);
   EXPECT_EQ(world.run(user, user.session->status(job)).progress().result_bytes(), 7);
+  EXPECT_EQ(world.run(user, user.session->list()).jobs.at(0).progress().result_bytes(), 7);
+}
+
+TEST_F(StoppedJob, TheSizeIsKnownAsSoonAsItHasFailed) {
+  print(7);
+  tap_requests(world, [](const net::Address&, const net::Message&, const Request& request) {
+    return !request.has_put_remains();
+  });
+  link().fail(job, Blame::kProgram, "no", {});
+  pass({});
+  EXPECT_EQ(world.wait(job).progress().result_bytes(), 7);
 }
 
 TEST_F(StoppedJob, ItsOutputAndTimelineWaitForRoom) {
@@ -213,6 +224,11 @@ TEST_F(StoppedJob, OutputThatTheStoreHasLostIsNeitherSavedNorGoneBackTo) {
   request.mutable_snapshot()->set_job(bytes_of(job));
   request.mutable_snapshot()->set_list(true);
   EXPECT_EQ(ask(world, request).data_size(), 0);
+}
+
+TEST_F(StoppedJob, ARootWhoseJobHasBeenLostIsStopped) {
+  world.restart_all([&](size_t replica) { world.store.disk(replica).wipe(); });
+  EXPECT_EQ(world.nodes.at(0)->roots(), 0);
 }
 
 void cut_off(World& world, size_t node) {

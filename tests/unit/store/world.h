@@ -16,6 +16,7 @@ class World {
     Session* session;
     net::Address address;
     std::string name;
+    net::Identity identity;
   };
 
   explicit World(uint64_t seed = 1, size_t node_count = 3, Rule broken = Rule::kNone,
@@ -34,7 +35,7 @@ class World {
     nodes[node] = &network.emplace<ToyNode>(node_address(node), store.addresses(), std::to_string(node), log);
   }
   User connect(const net::Identity& identity = {}) {
-    return {&store.connect(identity), store.last_client(), identity.user};
+    return {&store.connect(identity), store.last_client(), identity.user, identity};
   }
   [[nodiscard]] const User& admin() const { return operator_; }
 
