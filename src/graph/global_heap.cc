@@ -423,6 +423,8 @@ void GlobalHeap::shed(bool is_overfull) {
   parts_->census.on_eviction();
 }
 
+void GlobalHeap::yield_old_recipes() { parts_->tables.routes.yield_indirect(); }
+
 bool GlobalHeap::bale(const std::function<std::optional<machine::BalingPlan>()>& plan) {
   if (is_in_census()) return false;
   // What has a name stays. Most such objects are small and far apart.

@@ -111,6 +111,8 @@ class GlobalHeap {
   // Near the memory limit: turns copies back into placeholders, and gives up large recipes. If this
   // node's tasks reach much, they would fetch the copies again, so those stay until it `is_overfull`.
   void shed(bool is_overfull = true);
+  // For a node that is running out of disk too. The next major collection frees what they kept.
+  void yield_old_recipes();
   // Looks for garbage cycles now. That also happens by itself. See Note [Census].
   void begin_census();
   [[nodiscard]] bool is_census_due() const;

@@ -88,6 +88,7 @@ TEST(Streams, OneThatWasLentIsFreedAsItIsRead) {
       Program::compile(std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Begun.hs", {"500000"});
   Lab lab(program, 3, 256 * kMiB);
   EXPECT_EQ(lab.final_answer(), program.evaluate());
+  EXPECT_LT(lab.counter("max_node_live_bytes"), 13 * kMiB);
   KNOWN_BUG(EXPECT_LT(lab.counter("max_node_live_bytes"), 4 * kMiB), "max_node_live_bytes");
 }
 
@@ -207,6 +208,22 @@ TEST(Crawling, ARunThatHoversAtItsLimitGivesWayToOneWithoutSparks) {
     most_collections = std::max(most_collections, lab.root_counter("major_collections"));
   EXPECT_EQ(lab.answer(), program.evaluate());
   EXPECT_LT(most_collections, 170);
+}
+
+TEST(Crawling, AtAnySizeAJobEndsSoonAndFailsOnlyIfItDoesNotFit) {
+  for (const char* size : {"5750", "6500", "8000", "10500", "14000"}) {
+    const Program program =
+        Program::compile(std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Brim.hs", {size});
+    const bool fits_alone = Lab(program, 1, 4 * kMiB).final_answer().error.empty();
+    Lab lab(program, 2, 4 * kMiB);
+    const Duration took = lab.finish();
+    EXPECT_LT(took, 1min) << size;
+    if (fits_alone || lab.answer().error.empty()) {
+      EXPECT_EQ(lab.answer(), program.evaluate()) << size;
+    } else {
+      EXPECT_THAT(lab.answer().error, HasSubstr("needs more than its limit")) << size;
+    }
+  }
 }
 
 // Makes a run crawl, whatever its program does. Bytes that cannot leave fill its root almost to the limit,

@@ -120,6 +120,16 @@ TEST_F(Spilling, ALeakIntoAMapFailsLongBeforeItFillsItsAllowance) {
   KNOWN_BUG(EXPECT_TRUE(has_ended), "has_ended");
 }
 
+// The list takes 93% of the limit.
+TEST_F(Spilling, ANodeThatMostlyCollectsJustUnderItsLimitSpills) {
+  memory_bytes_ = 16 * kMiB;
+  slice_ = 5us;
+  start(1, 32 * kMiB, {"650000", "1000"}, "Hover.hs");
+  expect_right_answer();
+  EXPECT_GT(counter("disk_bytes_written"), 8 * kMiB);
+  EXPECT_LT(counter("max_collection_seconds"), 0.6);
+}
+
 TEST_F(Spilling, ArraysThatOtherNodesHoldGoToo) {
   start(3, 16 * kMiB, {"pairs", "110", "2", "2000"});
   expect_right_answer();
@@ -219,7 +229,7 @@ TEST_F(Spilling, AJobWithoutSparksUsesAPeerThatJoinsAfterItsStart) {
 // Each array has 2.4 MB. The root asks its peers in any order.
 TEST_F(Spilling, ASmallNodeTakesNoArrayThatItCouldNotGiveBack) {
   memory_bytes_ = 16 * kMiB;
-  start(2, 8 * kMiB, {"12", "1200"}, "Slabs.hs");
+  start(2, 8 * kMiB, {"6", "2400"}, "Slabs.hs");
   cluster_->run_until_answered(kNever, [&] { return cluster_->root().has_value(); });
   for (size_t node = 2; node < 6; ++node) cluster_->start_node(node, 2 * kMiB);
   expect_right_answer();
@@ -262,10 +272,10 @@ TEST_F(Exchanges, ThePairsOfOneKeyNeedNotFitANode) {
   expect_right_answer();
 }
 
-TEST_F(Exchanges, OldSparesDoNotFillTheDisk) {
-  memory_bytes_ = 8 * kMiB;
+TEST_F(Exchanges, OldRoundsDoNotFillTheDisk) {
+  memory_bytes_ = 5 * kMiB;
   slice_ = 10us;
-  start(3, 16 * kMiB, {"merged", "100"}, "Exchanges.hs");
+  start(3, 10 * kMiB, {"merged", "200"}, "Exchanges.hs");
   expect_right_answer();
   EXPECT_EQ(later_runs(), 0);
 }

@@ -150,8 +150,16 @@ std::deque<Sighting> Routes::take_sightings() {
 
 void Routes::yield_large() {
   take_sightings();
+  yield_if([](const Recipe& recipe) { return recipe.growth.last_bytes() >= kLargeBytes; });
+}
+
+void Routes::yield_indirect() {
+  yield_if([](const Recipe& recipe) { return recipe.is_indirect; });
+}
+
+void Routes::yield_if(bool (*test)(const Recipe&)) {
   for (const Id id : recipes_.ids()) {
-    if (recipes_[id].growth.last_bytes() >= kLargeBytes) recipes_.erase(id);
+    if (test(recipes_[id])) recipes_.erase(id);
   }
   std::erase_if(young_, [&](Id id) { return recipes_.find(id) == nullptr; });
 }
@@ -161,6 +169,7 @@ void Routes::begin_collection(const heap::Collector& collector) {
   has_traced_sightings_ = false;
   if (!collector.is_major()) return;
   unreached_ = recipes_.ids();
+  for (const Id id : unreached_) recipes_[id].is_indirect = !collector.survives(recipes_[id].anchor);
   has_rising_recipe_ = false;
 }
 

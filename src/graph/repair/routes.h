@@ -98,6 +98,9 @@ class Routes {
 
   // Gives up the sightings, and the recipes that pinned much at the last major collection.
   void yield_large();
+  // Gives up those that only other recipes reached then. A chain of them can pin any amount, although each
+  // seems small: they share what they pin, and what has been spilled is not counted.
+  void yield_indirect();
 
   [[nodiscard]] size_t bytes() const {
     return recipes_.size() * sizeof(Recipe) + sightings_.size() * sizeof(Sighting);
@@ -115,9 +118,11 @@ class Routes {
     Value anchor;  // Weak.
     Value thunk;
     Growth growth;
+    bool is_indirect = false;
   };
 
   Value make_link(uint32_t kind, Value rest, uint64_t first, uint64_t second);
+  void yield_if(bool (*test)(const Recipe&));
   bool trace_reached_recipes(heap::Collector& collector);
   void trace_sightings(heap::Collector& collector);
   Anchor read_anchor(Value link, Path path);

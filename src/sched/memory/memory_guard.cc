@@ -122,7 +122,7 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
   if (!has_collected && (has_outgrown(limit_bytes) || may_hold_waste(now))) collect(now);
 
   if (heap.statistics().major_collections != collections_) {
-    worked_at_collection_ = scheduler_.worked();
+    note_collection(limit_bytes);
   } else if (!is_waiting() && !has_held_changed(limit_bytes)) {
     return;
   }
@@ -243,13 +243,24 @@ void MemoryGuard::relieve(size_t limit_bytes, Time now) {
         used_bytes() <= full_bytes(limit_bytes) && used_bytes() + limit_bytes / 8 <= *before_bytes;
   const size_t retry_bytes = std::min(stuck_at_bytes_ + limit_bytes / kRetryParts, limit_bytes);
   const bool is_due =
-      (is_cramped && needs_copies() && used_bytes() > retry_bytes) ||
+      (((is_cramped && needs_copies()) || is_hovering(limit_bytes)) && used_bytes() > retry_bytes) ||
       (is_overfull(limit_bytes) && used_bytes() > (puts_off_spilling_ ? limit_bytes : retry_bytes));
   const bool is_unfinished = before_bytes && spiller_.can_go_on() && used_bytes() > limit_bytes / 8 * 5;
   const bool may_help = spiller_.take_wait_for_disk() || !is_stuck;
   if (may_help && spiller_.has_outlet() && (is_due || is_unfinished)) spill(0, limit_bytes, now);
   if (!is_waiting() && used_bytes() > limit_bytes && spiller_.insist(now)) spilled_from_bytes_ = used_bytes();
   if (!is_waiting() && used_bytes() > limit_bytes) make_room(limit_bytes, now);
+}
+
+void MemoryGuard::note_collection(size_t limit_bytes) {
+  const Duration worked = scheduler_.worked() - std::exchange(worked_at_collection_, scheduler_.worked());
+  const bool is_dear = used_bytes() > limit_bytes / 8 * 7 && worked < collection_cost(machine_.heap());
+  dear_collections_ = is_dear ? dear_collections_ + 1 : dear_collections_ / 2;
+}
+
+bool MemoryGuard::is_hovering(size_t limit_bytes) const {
+  return dear_collections_ >= kMostVainReliefs && used_bytes() > limit_bytes / 8 * 7 &&
+         spiller_.has_disk_for(limit_bytes);
 }
 
 // The last relief was in vain if the tasks have since worked for less than the time of one collection.
@@ -263,6 +274,7 @@ void MemoryGuard::note_overflow() {
 void MemoryGuard::spill(size_t least_bytes, size_t limit_bytes, Time now) {
   awaits_census_ = global_heap_.is_in_census();
   if (awaits_census_) return;
+  if (!spiller_.has_disk_for(limit_bytes)) global_heap_.yield_old_recipes();
   const size_t taken_bytes = std::min(machine_.heap().old_bytes() + held_bytes(), limit_bytes);
   spiller_.spill(
       limit_bytes + limit_bytes / 16 - taken_bytes, spills_copies(limit_bytes),
@@ -278,6 +290,7 @@ void MemoryGuard::spill(size_t least_bytes, size_t limit_bytes, Time now) {
 
 void MemoryGuard::make_room(size_t limit_bytes, Time now) {
   constexpr double kBytesPerMiB = 1 << 20;
+  global_heap_.yield_old_recipes();
   collect(now);
   if (used_bytes() <= limit_bytes) return;
   if (global_heap_.has_deposit_missed_peer()) ++unanswered_deposits_;

@@ -98,6 +98,9 @@ class MemoryGuard {
   [[nodiscard]] bool spills_copies(size_t limit_bytes) const;
   void shed(size_t limit_bytes);
   void relieve(size_t limit_bytes, Time now);
+  void note_collection(size_t limit_bytes);
+  // Whether it mostly collects, just under its limit, while its disk could take all that it has.
+  [[nodiscard]] bool is_hovering(size_t limit_bytes) const;
   void note_overflow();
   void spill(size_t least_bytes, size_t limit_bytes, Time now);
   void make_room(size_t limit_bytes, Time now);
@@ -119,6 +122,7 @@ class MemoryGuard {
   bool is_held_ = false;
   bool may_crawl_ = false;
   int vain_reliefs_ = 0;
+  int64_t dear_collections_ = 0;  // Those that cost more than the work before them.
   Duration worked_at_overflow_{};
   int vain_sheddings_ = 0;
   Duration worked_at_shedding_{};

@@ -178,6 +178,26 @@ TEST(Regions, TheyCountAgainstMemoryUntilTheirLastReaderLetsGo) {
   }
 }
 
+// Each element is long enough for a piece of its own.
+TEST(Regions, AnUnreadElementDoesNotKeepTheRestOfItsList) {
+  RegionHeaps heaps(2);
+  heap::Handle element;
+  {
+    Value list = Value::nullary(0);
+    for (int cell = 0; cell < 2000; ++cell) list = heaps[1].pair(heaps[1].list(200), list);
+    const heap::Handle home = result(heaps, 1, list);
+    element = heaps[0].keep(heaps[0].force(heaps[0].force(home.get()).pointer(1)).pointer(0));
+  }
+  for (int round = 0; round < 4; ++round) {
+    heaps.pass(2100ms);
+    heaps.collect_everywhere();
+  }
+  const size_t kept_bytes = heaps[1].graph.table_bytes() + heaps[1].machine.heap().statistics().live_bytes;
+  EXPECT_LT(kept_bytes, 4'500'000);
+  KNOWN_BUG(EXPECT_LT(kept_bytes, 100'000), "kept_bytes");
+  EXPECT_EQ(read_list(heaps[0], element.get()), 200);
+}
+
 TEST(Regions, AFullReaderDropsItsCopyAndGetsItAgain) {
   RegionHeaps heaps(2);
   const heap::Handle home = result(heaps, 1, tree(heaps[1], kDepth));

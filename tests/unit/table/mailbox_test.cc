@@ -187,6 +187,15 @@ TEST_F(OnDisk, SparesBeyondTheLimitAreKept) {
     EXPECT_EQ(spares_.find(number, {4}), letter_from({0, 4, number}));
 }
 
+TEST_F(OnDisk, TheOldestSparesLeaveHalfOfItFree) {
+  const Letter letter(kDiskBytes / 16, 'x');
+  for (uint32_t number = 0; number < kBlocks; ++number) spares_.keep(number, {4}, letter);
+  spares_.shed();
+  EXPECT_GE(disk_.room_bytes(), kDiskBytes / 2);
+  EXPECT_TRUE(spares_.find(0, {4}).empty());
+  EXPECT_TRUE(spares_.find(kBlocks - 1, {4}) == letter);
+}
+
 TEST_F(OnDisk, WhatIsDamagedCountsAsMissing) {
   post(7, kBlocks);
   spares_.keep(7, {4}, letter_from({}));
