@@ -19,9 +19,21 @@ namespace lazuli::node {
 // A smaller job is not blamed for a want of memory.
 inline constexpr size_t kLeastBlamedBytes = size_t{32} << 20;
 
-// On the whole machine, since a node's control group may be made anew with it. `root` stands for "/" in
-// tests.
-uint64_t kills_for_memory(const std::filesystem::path& root = "/");
+// How many processes the kernel has killed for want of memory.
+struct MemoryKills {
+  // `root` stands for "/" in tests.
+  static MemoryKills read(const std::filesystem::path& root = "/");
+
+  // Whether one of this control group's may be among those since. The group may have been made anew
+  // meanwhile, and then only the machine's count can tell.
+  [[nodiscard]] bool have_grown_from(const MemoryKills& before) const {
+    return group != 0 && group == before.group ? in_group > before.in_group : on_machine > before.on_machine;
+  }
+
+  uint64_t on_machine = 0;
+  uint64_t group = 0;  // The inode of its count, or 0 if it has none.
+  uint64_t in_group = 0;
+};
 
 class CrashRecord {
  public:

@@ -185,6 +185,7 @@ void Job::hear_worker(Time now) {
 }
 
 void Job::on_death(const Death& /*death*/, Time now) {
+  own_counters_["workers_lost"] = 1;
   tree_.report(own_tally());
   leave(now);
 }
@@ -441,7 +442,9 @@ void Job::take_count(wire::Notice::Counted& counted, Time now) {
   tally_.mutable_progress()->set_nodes_working(lately > Duration{} ? 1 : 0);
   // A crowd on another node excuses a run only if something of the run was ended there.
   tally_.mutable_progress()->set_crowded_bytes(tree_.is_root() ? crowded_bytes_ : ran_short_at_bytes_);
-  tally_.mutable_progress()->set_waits_for_store(counted.is_held_up() ||
+  // The worker sets it while it waits for a full disk. It cannot be doing that if it evaluates.
+  const bool waits_for_disk = tally_.progress().waits_for_store() && lately == Duration{};
+  tally_.mutable_progress()->set_waits_for_store(waits_for_disk || counted.is_held_up() ||
                                                  context_.store.is_awaited(Hash::from_bytes(spec_.job())));
   machine_use_.count(context_.settings.machine_id, tally_);
   note_turns(lately);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "node/tally.h"
+#include "store/encoding.h"
 
 namespace lazuli::node {
 namespace {
@@ -13,6 +14,10 @@ size_t place_in(const sched::Roster& roster, const net::Peer& self) {
   const std::optional<size_t> place = roster.place_of(self);
   if (!place) throw Error("malformed roster: it leaves out its receiver");
   return *place;
+}
+
+double processor_seconds(const wire::Tally& tally) {
+  return store::counter(tally.stats(), "processor_seconds");
 }
 
 }  // namespace
@@ -147,12 +152,24 @@ void JobTree::on_report(const net::Peer& from, wire::Report report, Time now) {
     *child = {.watch = net::Watch(transport_, from), .lacks_members = true};
     return pass_on(now);
   }
+  if (!child->own.has_stats()) on_first_report(place_in(roster_, from), report);
+  child->unheard_seconds = 0;
   child->own = std::move(*report.mutable_own());
   child->below = std::move(*report.mutable_below());
   child->has_ended = report.is_last();
   if (!std::exchange(child->is_lost, false)) return;
   child->watch = net::Watch(transport_, from);
   pass_on(now);
+}
+
+void JobTree::on_first_report(size_t place, const wire::Report& report) {
+  double heard_seconds = processor_seconds(report.own()) + processor_seconds(report.below());
+  for (auto above = children_.find(roster_.parent(place)); above != children_.end();
+       above = children_.find(roster_.parent(above->first))) {
+    const double part = std::min(heard_seconds, above->second.unheard_seconds);
+    above->second.unheard_seconds -= part;
+    heard_seconds -= part;
+  }
 }
 
 void JobTree::on_peer_lost(const net::Peer& peer, Time now) {
@@ -162,6 +179,7 @@ void JobTree::on_peer_lost(const net::Peer& peer, Time now) {
   child->is_lost = true;
   child->roster_version = 0;
   child->own.clear_progress();
+  child->unheard_seconds = processor_seconds(child->below);
   child->below.Clear();
   pass_on(now);
 }
@@ -205,6 +223,8 @@ wire::Tally JobTree::below() const {
   for (const auto& [place, child] : children_) {
     add_to(total, child.own);
     add_to(total, child.below);
+    if (child.unheard_seconds > 0)
+      (*total.mutable_stats()->mutable_more())["processor_seconds"] += child.unheard_seconds;
   }
   return total;
 }

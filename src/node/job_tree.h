@@ -90,11 +90,14 @@ class JobTree {
     uint64_t sequence = 0;
     wire::Tally own;
     wire::Tally below;
+    // Once it is lost: the processor time of those below it that have not reported here since.
+    double unheard_seconds = 0;
   };
 
   // Brings children_ up to date, and sends the current pulse to each child that has not had it.
   void pass_on(Time now);
   void send_pulse(size_t place, Child& child, Time now);
+  void on_first_report(size_t place, const wire::Report& report);
   Child* find_child(const net::Peer& peer);
 
   net::Transport& transport_;

@@ -81,6 +81,7 @@ RootJob::RootJob(const Context& context, RunId run, const store::RootOrder& orde
       earlier_cpu_seconds_(order.spent().cpu_seconds()),
       last_pulse_(now),
       pulse_interval_(kFirstPulse),
+      lost_workers_(order.rollbacks()),
       director_(context, order, mutable_spec(), tree(), gathering()) {
   context.blocks.open(run, job_, split_hashes(spec().blocks()), 0, {});
   count_members(tree().roster().size());
@@ -127,6 +128,11 @@ Time RootJob::direct_snapshots(Time now) {
     const std::string reason = director_.reason_to_end();
     if (!reason.empty()) spdlog::warn("job {} ends a run, as {}", job_.hex(), reason);
     on_ending({Ending::Kind::kLost, reason}, now);
+    return now;
+  }
+  if (director_.commits() >= most_commits_) {
+    has_worker_died_ = true;
+    on_ending({Ending::Kind::kLost, "nodes whose workers had died could join only a new run"}, now);
     return now;
   }
   if (!director_.take_news()) return next;
@@ -178,6 +184,10 @@ void RootJob::on_counted(Time now) {
   const wire::Tally tally = total(now);
   context().store.report(job_, tally.stats(), tally.progress());
   director_.on_counted(own_tally().stats(), tally.stats(), now);
+  if (most_commits_ == UINT64_MAX && lost_workers_.note(tally.stats(), tree().roster().size())) {
+    most_commits_ = director_.commits() + 1;
+    gathering().ask_for_cut();
+  }
   if (pulses_until_trace_ == 0) return;
   if (--pulses_until_trace_ > 0) return;
   tree().set_wants_timelines(false);

@@ -8,6 +8,7 @@
 
 #include "code/executable.h"
 #include "node/job.h"
+#include "node/lost_workers.h"
 #include "node/snapshots/director.h"
 #include "policy/forecast.h"
 
@@ -89,6 +90,9 @@ class RootJob : public Job {
   Time parted_by_ = kNever;                  // With a last snapshot, after that.
   policy::Forecast forecast_;
   std::optional<Ending> ending_;
+  LostWorkers lost_workers_;
+  uint64_t most_commits_ =
+      UINT64_MAX;  // Of snapshots. It then ends, for those workers' nodes to join the next.
   Director director_;
   uint64_t repeated_bytes_ = 0;  // The store has what the run prints next.
   bool is_handing_over_ = false;

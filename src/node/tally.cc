@@ -138,6 +138,7 @@ wire::Tally take_from_worker(wire::Tally claimed) {
   progress.set_top_sparks(claimed.progress().top_sparks());
   progress.set_top_sparks_done(claimed.progress().top_sparks_done());
   progress.set_sparks_waiting(claimed.progress().sparks_waiting());
+  progress.set_waits_for_store(claimed.progress().waits_for_store());
   progress.set_live_bytes(claimed.progress().live_bytes());
   progress.set_held_bytes(claimed.progress().held_bytes());
   return tally;

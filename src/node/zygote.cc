@@ -142,6 +142,13 @@ class Spawner {
 
   static void kill_group(pid_t leader) { kill(-leader, SIGKILL); }
 
+  // A worker's orphans come to this process. Returns whether none of the group is left.
+  static bool bury_group(pid_t leader) {
+    pid_t buried = 1;
+    while (buried > 0) buried = waitpid(-leader, nullptr, WNOHANG | __WALL);
+    return buried < 0;
+  }
+
   bool obey() {
     Request request;
     if (recvmsg(socket_, &request.header, 0) <= 0) return false;
@@ -241,11 +248,12 @@ class Spawner {
     for (auto entry = children_.begin(); entry != children_.end();) {
       auto& [ticket, child] = *entry;
       siginfo_t info{};
-      waitid(P_PID, child.pid, &info, WEXITED | WNOHANG | (child.is_wanted ? WNOWAIT : 0));
-      if (info.si_pid != 0 && child.is_wanted && !std::exchange(child.is_dead, true))
+      waitid(P_PID, child.pid, &info, WEXITED | WNOHANG | WNOWAIT);
+      if (info.si_pid != 0 && !std::exchange(child.is_dead, true) && child.is_wanted)
         tell({ticket, info.si_code == CLD_EXITED ? News::Kind::kExited : News::Kind::kSignalled,
               info.si_status});
-      entry = info.si_pid != 0 && !child.is_wanted ? children_.erase(entry) : std::next(entry);
+      entry = child.is_dead && !child.is_wanted && bury_group(child.pid) ? children_.erase(entry)
+                                                                         : std::next(entry);
     }
   }
 
@@ -268,6 +276,7 @@ void be_zygote(const Descriptor& inherited_socket, spdlog::level::level_enum log
   std::signal(SIGCHLD, SIG_DFL);
   std::signal(SIGPIPE, SIG_IGN);
   prctl(PR_SET_NAME, "lazuli-zygote");
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
   // Whoever reads the node's output, or waits for one of its locks, must not wait for this process.
   const int socket = dup2(inherited_socket.get(), STDERR_FILENO + 1);
   const int nothing = open("/dev/null", O_RDWR | O_CLOEXEC);

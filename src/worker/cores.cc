@@ -96,6 +96,11 @@ bool Cores::interrupt_those_running() {
 }
 
 Time Cores::tick(Time now) {
+  // A wait that is told only at its end would look like a standstill meanwhile.
+  constexpr Duration kLongestUntoldWait = 1s;
+  if (Work* const work = work_;
+      work != nullptr && is_waiting() && now >= seats_[0].waiting_since + kLongestUntoldWait)
+    work->on_passed_over(std::exchange(seats_[0].waiting_since, now), now);
   if (holding_ > grant_.cores) interrupt_those_running();
   if (waiting_ > 0 && holding_ < grant_.cores) host_.summon_waiting();
   if (!is_ticking_) return kNever;

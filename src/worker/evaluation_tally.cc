@@ -122,6 +122,7 @@ void Evaluation::count(wire::Tally& tally) {
   tally.mutable_progress()->set_top_sparks(top.made);
   tally.mutable_progress()->set_top_sparks_done(top.done);
   tally.mutable_progress()->set_sparks_waiting(scheduler_.sparks().size());
+  tally.mutable_progress()->set_waits_for_store(guard_.is_waiting() && guard_.spiller().is_disk_full());
   tally.mutable_progress()->set_live_bytes(live_bytes);
   tally.mutable_progress()->set_held_bytes(std::max(live_bytes, machine_.heap().old_bytes()));
 }

@@ -101,12 +101,13 @@ def test_those_of_every_thread_count_as_processor_time(make_cluster, program):
     node = cluster.members()["node0"]["pid"]
     job = cluster.submit("--time-limit=150", program(THREE_ENDLESS_OPERATIONS))
     wait_for(lambda: len(operations_on(node)) == 3, "the operations to begin")
-    wait_for(lambda: cluster.status(job)["stats"]["cpu_seconds"] > 8, "time to be counted")
+    counted = cluster.status(job)["stats"]["cpu_seconds"]
     used = sum(map(processor_seconds, operations_on(node)))
+    wait_for(lambda: sum(map(processor_seconds, operations_on(node))) > used + 9, "them to work")
     # Two more counts, of which the second was made after that look.
     counts = set()
     wait_for(lambda: counts.add(cluster.status(job)["stats"]["cpu_seconds"]) or len(counts) > 2, "more counts")
-    assert max(counts) > 0.8 * used
+    assert max(counts) > counted + 8
 
 
 def test_those_that_wait_for_a_turn_hold_no_copies(make_cluster, program):

@@ -117,6 +117,34 @@ def test_the_children_of_a_job_end_with_it(unsafe):
     wait_for(lambda: not is_running(child), "the child to end")
 
 
+def test_the_zygote_buries_the_orphans_of_a_worker(make_cluster, program, monkeypatch):
+    """Nobody else would, where the node is the first process of a container."""
+    monkeypatch.setattr(harness, "LAZULI", f"{harness.LAZULI}-unsafe")
+    cluster = make_cluster(1, "--node-memory=64M")
+    node = cluster.members()["node0"]["pid"]
+    cluster.submit("--time-limit=100", program(UNSAFE), "--", 99, "fork")
+    worker, = wait_for(lambda: workers_of(node), "a worker")
+    child, = wait_for(lambda: children_of(worker), "the child")
+    os.kill(node, signal.SIGSTOP)
+    os.kill(worker, signal.SIGKILL)
+    try:
+        wait_for(lambda: child in workers_of(node), "the zygote to adopt it", seconds=20)
+    finally:
+        os.kill(node, signal.SIGCONT)
+    wait_for(lambda: not Path(f"/proc/{child}").exists(), "the child to be buried")
+
+
+def test_a_job_that_takes_more_cores_than_it_is_granted_is_suspended(unsafe):
+    if len(os.sched_getaffinity(0)) < 4:
+        machine_lacks("four cores")
+    others = set(workers_of(unsafe.node))
+    job = unsafe.misbehave("burners", 12, size=99)
+    worker, = wait_for(lambda: set(workers_of(unsafe.node)) - others, "its worker")
+    for is_stopped in (True, False):
+        wait_for(lambda: (") T " in Path(f"/proc/{worker}/stat").read_text()) == is_stopped, "it to stop and go on")
+    unsafe.ok("cancel", job)
+
+
 def test_a_job_can_start_only_a_few_processes_and_threads(unsafe):
     for deed, least, most in (("forks", 1, 8), ("threads", 1, 18), ("grandchild", 0, 0)):
         job = unsafe.misbehave(deed, 36)

@@ -8,6 +8,7 @@ from test_own_machine import script  # noqa: F401
 KILLS = f"""
 echo oom_kill 0 > vmstat
 mount --bind vmstat /proc/vmstat
+[ ! -d /sys/fs/cgroup ] || mount -t tmpfs none /sys/fs/cgroup  # Or the real group's counter would be believed.
 lazuli cluster up lab --nodes 1 --threads 1 --node-memory 256M
 job=$(lazuli submit --time-limit 100 {REPOSITORY}/tests/cluster/open/programs/Hold.hs -- 48 1000000)
 has_failed() {{ lazuli status $job | grep 'killed by the kernel' > error; }}

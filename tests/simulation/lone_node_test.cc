@@ -37,5 +37,29 @@ TEST(LoneNode, FailsAJobWhoseCodeItCannotLoadAndSaysWhy) {
   EXPECT_EQ(later_runs(trial.stats()), 15);
 }
 
+TEST(LoneNode, AWaitForAFullDiskDoesNotCountAgainstTheTimeLimit) {
+  const Program program = Program::compile(
+      std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Overflow.hs", {"forM", "350", "2"});
+  spdlog::set_level(spdlog::level::off);
+  Cluster cluster(1,
+                  {.nodes = 1,
+                   .settings = {.memory_limit_bytes = 2 << 20,
+                                .disk_bytes = 16 << 20,
+                                .nursery_bytes = 64 << 10,
+                                .safe_points_per_run = 500},
+                   .slice = 1ms},
+                  program);
+  store::JobLimits limits;
+  limits.set_seconds(15);
+  cluster.submit(limits);
+  EXPECT_FALSE(cluster.run_until_answered(cluster.network().now() + 30s, [&] {
+    for (SimWorker* worker : cluster.node(0)->workers()) worker->fill_disk();
+    return false;
+  }));
+  for (SimWorker* worker : cluster.node(0)->workers()) worker->free_disk();
+  ASSERT_TRUE(cluster.run_until_answered(cluster.network().now() + 1h));
+  EXPECT_EQ(cluster.answer(), program.evaluate());
+}
+
 }  // namespace
 }  // namespace lazuli::simulation

@@ -33,6 +33,19 @@ TEST(WorkerDeath, AwayFromTheRootItCostsOnlyItsWork) {
   }
 }
 
+TEST(WorkerDeath, ALongJobGetsTheNodeBack) {
+  Trial trial(queens(), 2, 100ms);
+  trial.run_until_answered(kNever, [&] { return trial.nodes_at_work() == 2; });
+  ASSERT_TRUE(crash_worker(trial, 1 - trial.root().value()));
+  trial.network().run_for(2s);
+  ASSERT_EQ(trial.nodes_at_work(), 1);
+  trial.run_until_answered(trial.network().now() + 30s, [&] { return trial.nodes_at_work() == 2; });
+  EXPECT_EQ(trial.nodes_at_work(), 2);
+  trial.finish();
+  EXPECT_EQ(trial.answer().output, "724\n");
+  EXPECT_EQ(trial.stats().restarts(), 0);
+}
+
 TEST(WorkerDeath, AtTheRootTheJobStartsAgainAndItsLogSaysWhy) {
   Trial trial(queens(), 4);
   trial.run_until_answered(kNever, [&] { return trial.nodes_at_work() == 4; });

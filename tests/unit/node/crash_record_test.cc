@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "base/file.h"
 
@@ -45,6 +46,28 @@ TEST_F(CrashRecordDeathTest, AKillBlamesTheLargestJobOnlyIfItWasForMemory) {
   count_kills(4);
   EXPECT_THAT(in_next_life().cause(), HasSubstr("for want of memory"));
   EXPECT_THAT(in_next_life().job(), IsEmpty());
+}
+
+TEST_F(CrashRecordDeathTest, AKillInAnotherControlGroupBlamesNoJob) {
+  const fs::path group = root / "sys/fs/cgroup/node";
+  fs::create_directories(group);
+  fs::create_directories(root / "proc/self");
+  replace_file(root / "proc/self/cgroup", "0::/node\n");
+  std::ofstream(group / "memory.events") << "oom 5\noom_kill 1\n";
+  EXPECT_EXIT(get_killed(), testing::KilledBySignal(SIGKILL), "");
+  count_kills(4);
+  EXPECT_THAT(in_next_life().job(), IsEmpty());
+
+  EXPECT_EXIT(get_killed(), testing::KilledBySignal(SIGKILL), "");
+  count_kills(5);
+  std::ofstream(group / "memory.events") << "oom 6\noom_kill 2\n";
+  EXPECT_THAT(in_next_life().cause(), HasSubstr("for want of memory"));
+
+  // The group has been made anew.
+  EXPECT_EXIT(get_killed(), testing::KilledBySignal(SIGKILL), "");
+  count_kills(6);
+  replace_file(group / "memory.events", "oom 0\noom_kill 0\n");
+  EXPECT_THAT(in_next_life().cause(), HasSubstr("for want of memory"));
 }
 
 }  // namespace

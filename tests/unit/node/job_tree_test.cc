@@ -16,6 +16,7 @@ class Member : public net::Process {
     own_.mutable_stats()->set_nodes_used(1);
   }
 
+  void use_a_second() { (*own_.mutable_stats()->mutable_more())["processor_seconds"] = 1; }
   void start(Time now) {
     tree.emplace(transport_, kRun, spec_, sched::Roster(transport_.self(), members), now);
     tree->spread(now);
@@ -134,6 +135,18 @@ TEST_F(JobTreeTest, DeadParentsAreBypassed) {
   network_.run_for(2 * JobTree::kOrphanLife);
   // The root still has what its second child last reported.
   EXPECT_EQ(end(), 297 + 1);
+}
+
+TEST_F(JobTreeTest, TheProcessorTimeOfDeadNodesIsKept) {
+  add_members(300);
+  for (Member* member : members_) member->use_a_second();
+  start();
+  network_.run_for(2s);
+  // Neighbours share a machine, and lie below each other.
+  for (size_t place = 1; place <= 12; ++place) network_.crash(address(place));
+  network_.run_for(2 * JobTree::kOrphanLife);
+  end();
+  EXPECT_EQ(members_[0]->tree->below().stats().more().at("processor_seconds"), 299);
 }
 
 TEST_F(JobTreeTest, ANodeThatWakesIsCountedOnce) {

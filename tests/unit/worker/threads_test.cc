@@ -33,8 +33,10 @@ class Slices : private Work, private Cores::Host {
     grant.cores = cores;
     cores_.tick(now());
   }
+  Cores& cores() { return cores_; }
 
   Grant grant;
+  Duration loop_waited{};
   std::atomic<int> done = 0;
   std::atomic<int> releases = 0;
   std::atomic<int> rings = 0;
@@ -50,7 +52,9 @@ class Slices : private Work, private Cores::Host {
     ++done;
   }
   void release() override { ++releases; }
-  void on_passed_over(Time /*from*/, Time /*to*/) override {}
+  void on_passed_over(Time from, Time to) override {
+    if (heap::this_evaluator() == 0) loop_waited += to - from;
+  }
 
   bool summon_one() override { return threads_.summon_one(); }
   void summon_all() override { threads_.summon_all(); }
@@ -68,6 +72,16 @@ class Slices : private Work, private Cores::Host {
 template <typename Condition>
 void await(const Condition& holds) {
   while (!holds()) std::this_thread::yield();
+}
+
+TEST(Threads, ALongWaitForACoreIsToldWhileItLasts) {
+  Slices job;
+  job.set_cores(0);
+  job.offer(1);
+  Time start = now();
+  ASSERT_FALSE(job.cores().run(start));
+  job.cores().tick(start + 3s);
+  EXPECT_EQ(job.loop_waited, 3s);
 }
 
 TEST(Threads, WorkThatComesAsTheyFallAsleepIsDone) {
