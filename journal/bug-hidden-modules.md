@@ -16,6 +16,13 @@ and packages that 80d3484f stored, which do not say what was hidden.
 | A list of hidden names in the record | The compiler's request, the job's id and `get` would each need it too |
 | Rewrite the names in the text | It moves columns, and so can change the layout |
 
+The language's tester, a model, found two bugs in the first version of this fix.
+
+| Case | How it showed | Fix |
+| --- | --- | --- |
+| `language-2` | `get MODULE` wrote the pragma too, so the file ignored a `Config.hs` beside it | It writes the author's texts. A file with the pragma is refused unless the hidden module's file is there |
+| `language-3` | Once a push had hidden `Config`, a job that imported it got the old text beside the new package | The store refuses a version that a later push of its package has hidden, unless it is pinned |
+
 **Cost.** A file can no longer replace what a pushed package imports. It still does for a module that was pushed alone, as the manual says. A job cannot import a hidden module.
 
 **Tests.** `tests/cluster/test_pushed_packages.py`.

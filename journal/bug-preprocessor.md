@@ -16,6 +16,9 @@ Options such as `-main-is`, which were dropped too, are refused.
 | libmcpp's traditional modes | No new package | They fail on primes (`stored-data.md`) |
 | A preprocessor of our own | No package | It must copy GCC's undocumented rules for quotes and recursion |
 
-**Cost.** A gap in a string no longer works under `CPP`, as under GHC.
+The language's tester, a model, then found that `-optc -march=native` was refused, since its value was taken for an option (`language-4`), and that `MachDeps.h` lacked some sizes (`language-5`).
+Both are mended, and what `get` writes is no longer checked for options.
+
+**Cost.** A backslash at the end of any line now joins it to the next, as under GHC. So a gap in a string is an error or another string, where 80d3484f kept it (`language-6`).
 
 **Tests.** `tests/cluster/test_preprocessor.py`, which compares 60 generated modules with `ghc -E`.

@@ -101,6 +101,30 @@ void get_job(store::Client& client, const Hash& id, const fs::path& folder) {
   tell("{} runs the job again.\n", (folder / kScript).string());
 }
 
+// With the hidden modules that it needs, since nothing else could import those. All are as their author named
+// them.
+void get_module(store::Client& client, const std::string& name, uint64_t version, const fs::path& folder) {
+  std::deque<store::Source> sources{client.module(name, version)};
+  std::set<std::string> seen{name};
+  Delivery delivery(folder);
+  std::string report;
+  for (; !sources.empty(); sources.pop_front()) {
+    const store::Source& source = sources.front();
+    for (const std::string& import : source.imports()) {
+      if (syntax::without_package(import) != import && seen.insert(import).second)
+        sources.push_back(client.module(import, source.version()));
+    }
+    store::Source plain = source;
+    plain.set_module(std::string(syntax::without_package(source.module())));
+    plain.set_text(syntax::without_hidden(source.file_name(), source.text()));
+    const fs::path file = folder / add_module(delivery, plain);
+    report +=
+        printable(fmt::format("Wrote {}={} to {}.", source.module(), source.version(), file.string())) + '\n';
+  }
+  delivery.finish();
+  tell("{}", report);
+}
+
 // Beyond ASCII, the store says whether the first letter is a capital.
 bool could_name_module(std::string_view name) {
   return !name.empty() && (absl::ascii_isupper(name[0]) || !absl::ascii_isascii(name[0]));
@@ -119,12 +143,7 @@ void get(const GetOptions& options) {
       (!absl::SimpleAtoi(options.name.substr(equals + 1), &version) || version == 0))
     throw ExitError(kWrongUsage,
                     fmt::format("'{}' is neither a job nor MODULE=VERSION", printable(options.name)));
-  const store::Source source = client.module(options.name.substr(0, equals), version);
-  Delivery delivery(options.folder);
-  const fs::path file = add_module(delivery, source);
-  delivery.finish();
-  tell("Wrote {}={} to {}.\n", printable(source.module()), source.version(),
-       printable((options.folder / file).string()));
+  get_module(client, options.name.substr(0, equals), version, options.folder);
 }
 
 }  // namespace

@@ -35,15 +35,21 @@ constexpr auto kOldSpellings = std::to_array<std::pair<std::string_view, std::st
 
 // The beginnings of options for warnings, optimisation, dumps, profiling, C and linking.
 constexpr auto kHarmless = std::to_array<std::string_view>(
-    {"-W",       "-w",          "-O",       "-f",       "-d",     "-g",     "-H",          "-j",
-     "-v",       "-l",          "-L",       "-msse",    "-mavx",  "-mbmi",  "-opta",       "-optc",
-     "-optl",    "-auto",       "-no-auto", "-caf-all", "-prof",  "-ticky", "-eventlog",   "-threaded",
-     "-rtsopts", "-no-rtsopts", "-static",  "-haddock", "-keep-", "-trust", "-Rghc-timing"});
+    {"-W",       "-w",    "-O",      "-f",        "-d",        "-g",          "-H",          "-j",
+     "-v",       "-l",    "-L",      "-msse",     "-mavx",     "-mbmi",       "-auto",       "-no-auto",
+     "-caf-all", "-prof", "-ticky",  "-eventlog", "-threaded", "-rtsopts",    "-no-rtsopts", "-static",
+     "-split-",  "-pie",  "-no-pie", "-haddock",  "-keep-",    "-Rghc-timing"});
+// Likewise, but their values may be words of their own.
+constexpr auto kHarmlessWithValue = std::to_array<std::string_view>(
+    {"-opta",      "-optc",    "-optcxx", "-optl",  "-optlc",  "-optlm", "-optlo",
+     "-pgma",      "-pgmc",    "-pgml",   "-pgmlc", "-pgmlm",  "-pgmlo", "-with-rtsopts",
+     "-framework", "-dumpdir", "-hidir",  "-odir",  "-tmpdir", "-trust"});
 constexpr auto kHarmful = std::to_array<std::string_view>({"-fplugin", "-fno-glasgow-exts"});
 
 bool is_harmless(std::string_view option) {
   const auto begins_it = [&](std::string_view start) { return option.starts_with(start); };
-  return std::ranges::any_of(kHarmless, begins_it) && std::ranges::none_of(kHarmful, begins_it);
+  return (std::ranges::any_of(kHarmless, begins_it) || std::ranges::any_of(kHarmlessWithValue, begins_it)) &&
+         std::ranges::none_of(kHarmful, begins_it);
 }
 
 Literal string_at(const SourceFile& words, size_t offset, Position position) {
@@ -94,6 +100,8 @@ void GhcOptions::add(const std::vector<std::string>& options, Position position)
                                ? options[++i]
                                : option.substr(option.starts_with("-optP=") ? 6 : 5),
                            position);
+    } else if (std::ranges::count(kHarmlessWithValue, option) > 0) {
+      ++i;
     } else if (option == "+RTS") {
       while (i < options.size() && options[i] != "-RTS") ++i;
     } else if (!is_harmless(option)) {

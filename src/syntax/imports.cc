@@ -8,6 +8,7 @@
 #include "base/file.h"
 #include "syntax/limits.h"
 #include "syntax/module_text.h"
+#include "syntax/packages.h"
 #include "syntax/parser.h"
 
 namespace lazuli::syntax {
@@ -58,6 +59,15 @@ ModuleFile read_module(const fs::path& file, const Lookup& lookup) {
   check_size(file, module.text.size());
   module.text = self_contained(file, std::move(module.text), lookup);
   module.summary = summarise_module(module.file_name, module.text);
+  // A file with the pragma of Note [Hidden modules] means the same only among the other files of its job.
+  for (const std::string& name : module.summary.imports) {
+    if (without_package(name) == name || (lookup.package_folder.empty() && find_module(lookup.folders, name)))
+      continue;
+    throw Error(
+        "{}:1:1: error: this file is from a job, in which it imported `{}`: to import `{}`, remove its "
+        "LAZULI_HIDDEN pragma",
+        module.file_name, name, without_package(name));
+  }
   return module;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "syntax/packages.h"
@@ -56,15 +57,19 @@ std::vector<std::string> cabal_macros(std::string_view package, std::string_view
 }
 
 std::string machine_header() {
-  constexpr auto kBytes = std::to_array<std::pair<std::string_view, int>>(
-      {{"HSCHAR", 4},        {"HSINT", 8},  {"HSWORD", 8}, {"HSFLOAT", 4},   {"HSDOUBLE", 8},
-       {"HSPTR", 8},         {"INT8", 1},   {"INT16", 2},  {"INT32", 4},     {"INT64", 8},
-       {"WORD8", 1},         {"WORD16", 2}, {"WORD32", 4}, {"WORD64", 8},    {"CHAR", 1},
-       {"SHORT", 2},         {"INT", 4},    {"LONG", 8},   {"LONG_LONG", 8}, {"UNSIGNED_INT", 4},
-       {"UNSIGNED_LONG", 8}, {"FLOAT", 4},  {"DOUBLE", 8}, {"VOID_P", 8}});
-  std::string text = "#define WORD_SIZE_IN_BITS 64\n#define WORD_SIZE_IN_BITS_FLOAT 64.0\n";
-  for (const auto& [type, bytes] : kBytes)
-    text += fmt::format("#define SIZEOF_{0} {1}\n#define ALIGNMENT_{0} {1}\n", type, bytes);
+  constexpr auto kBySize = std::to_array<std::pair<int, const char*>>(
+      {{1, "INT8 WORD8 INT8_T UINT8_T CHAR UNSIGNED_CHAR"},
+       {2, "INT16 WORD16 INT16_T UINT16_T SHORT UNSIGNED_SHORT"},
+       {4, "INT32 WORD32 INT32_T UINT32_T INT UNSIGNED_INT FLOAT HSFLOAT HSCHAR"},
+       {8, "INT64 WORD64 INT64_T UINT64_T LONG UNSIGNED_LONG LONG_LONG UNSIGNED_LONG_LONG DOUBLE VOID_P"},
+       {8, "HSDOUBLE HSINT HSWORD HSPTR HSFUNPTR HSSTABLEPTR"}});
+  std::string text =
+      "#define WORD_SIZE_IN_BITS 64\n#define WORD_SIZE_IN_BITS_FLOAT 64.0\n"
+      "#define TAG_BITS 3\n#define TAG_MASK 7\n";
+  for (const auto& [bytes, types] : kBySize) {
+    for (const std::string& type : std::vector<std::string>(absl::StrSplit(types, ' ')))
+      text += fmt::format("#define SIZEOF_{0} {1}\n#define ALIGNMENT_{0} {1}\n", type, bytes);
+  }
   return text;
 }
 

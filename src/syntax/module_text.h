@@ -15,7 +15,9 @@ std::string self_contained(const std::filesystem::path& path, std::string text, 
 // What a file must hold for self_contained to give this text again.
 std::string file_contents(const std::string& text);
 
-// Every line keeps its number.
-std::string with_pragma(const std::string& file_name, std::string_view pragma, std::string_view text);
+// These add and remove the pragma of Note [Hidden modules].
+std::string with_hidden(const std::string& file_name, const std::vector<std::string>& modules,
+                        std::string_view text);
+std::string without_hidden(const std::string& file_name, const std::string& text);
 
 }  // namespace lazuli::syntax

@@ -4,7 +4,7 @@
 // The module Config that the package `routes` does not expose has the name `routes:Config`, which no import
 // can spell. Each text of the package that mentions it begins with {-# LAZULI_HIDDEN routes:Config #-}, which
 // gives `Config` that meaning in its header and imports. So a program still has one module of each name, and
-// a text means the same in a push, in a job and in what `get` writes.
+// a text means the same in a push, in a job and in what `get JOB` writes.
 #pragma once
 
 #include <cstdint>

@@ -1,6 +1,4 @@
 // The modules that `push DIR` publishes.
-#include <absl/strings/str_join.h>
-
 #include <algorithm>
 
 #include "syntax/cabal.h"
@@ -69,7 +67,7 @@ void hide_unexposed(std::vector<ModuleFile>& modules, const CabalLibrary& librar
     std::erase_if(names, [&](const std::string& name) { return !hidden.contains(name); });
     if (names.empty()) continue;
     for (std::string& name : names) name.insert(0, library.package + ":");
-    module.text = with_pragma(module.file_name, "LAZULI_HIDDEN " + absl::StrJoin(names, " "), module.text);
+    module.text = with_hidden(module.file_name, names, module.text);
     module.summary = summarise_module(module.file_name, module.text);
   }
 }

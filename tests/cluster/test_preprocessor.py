@@ -1,6 +1,7 @@
 """CPP gives what GHC's preprocessor gives, and no pragma that changes a program is passed over."""
 
 import random
+import re
 import signal
 import subprocess
 
@@ -95,6 +96,20 @@ def test_an_option_that_would_change_the_program_is_refused(lazuli, program, opt
     main = program(f"{before}{{-# OPTIONS_GHC {option} #-}}\n{after}main = print 1\nother = print 2\n")
     assert f"Main.hs:3:1: error: unsupported feature: GHC's option `{option.split()[0]}`" in (
         lazuli.fails(1, "eval", main))
+
+
+def test_the_value_of_a_harmless_option_may_be_a_word_of_its_own(lazuli, program):
+    options = "-optc -march=native -optl -pthread -pgmlo opt -with-rtsopts -N -optc -DA"
+    text = f"{CPP}{{-# OPTIONS_GHC {options} #-}}\n#ifndef A\nmain = print 1\n#endif\n"
+    assert lazuli.ok("eval", program(text)) == "1\n"
+
+
+def test_every_size_and_alignment_is_ghcs(lazuli, program):
+    headers = subprocess.check_output(["ghc", "--print-libdir"], text=True).strip() + "/include"
+    macros = subprocess.check_output(["cpp", "-dM", f"{headers}/MachDeps.h"], text=True)
+    names = re.findall(r"#define ((?:SIZEOF|ALIGNMENT)_\w+)", macros)
+    main = program(f'{CPP}#include "MachDeps.h"\nmain = print [{", ".join(names)}]\n')
+    assert names and lazuli.ok("eval", main) == subprocess.check_output(["runghc", main], text=True, timeout=180)
 
 
 def test_nothing_of_a_file_outside_the_program_is_shown(lazuli, program):

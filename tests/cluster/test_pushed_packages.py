@@ -45,7 +45,37 @@ def test_hidden_modules_stay_their_packages_own(cluster, program, package, tmp_p
     environment = cluster.environment | {"PATH": f"{LAZULI.parent}:{os.environ['PATH']}"}
     assert subprocess.check_output([tmp_path / "again/run.sh", "-q"], env=environment, timeout=180) == b"[100,7,5,3]\n"
     cluster.ok("get", "routes:Config=2", tmp_path / "one")
-    assert "limit = 200" in (tmp_path / "one/routes:Config.hs").read_text()
+    assert "limit = 200" in (tmp_path / "one/Config.hs").read_text()
+
+
+@pytest.mark.parametrize("top, ending", [("Fetched", ".hs"), ("FetchedLiterate", ".lhs")])
+def test_a_module_that_is_fetched_imports_what_is_beside_it(cluster, program, package, tmp_path, top, ending):
+    folder = package(top.lower(), top, "Inner", 1, ending=ending)
+    cluster.ok("push", folder)
+    cluster.ok("get", top, tmp_path / "got")
+    for name in (f"{top}.hs", f"Inner{ending}"):
+        assert (tmp_path / "got" / name).read_text() == (folder / name).read_text()
+    text = f"import {top}\nmain = print found\n"
+    program(constant("Inner", 77), "got/Inner.hs")
+    main = program(text, "got/Main.hs")
+    assert cluster.ok(*COMMANDS[0], main) == "77\n"
+
+    cluster.ok("get", cluster.submit("--time-limit=60", program(text)), tmp_path / "job")
+    (tmp_path / f"job/{top}.hs").rename(tmp_path / f"got/{top}.hs")
+    for words in ([*COMMANDS[0], main], ["push", tmp_path / "got"], ["push", tmp_path / f"got/{top}.hs"]):
+        assert "remove its LAZULI_HIDDEN pragma" in cluster.fails(1, *words)
+
+
+def test_a_module_that_its_package_has_since_hidden_is_not_taken_stale(cluster, program, package):
+    cluster.ok("push", package("trails", "Trails", "Signs", 1, field="exposed-modules"))
+    cluster.ok("push", package("trails", "Trails", "Signs", 2))
+    for imports in ("import Signs", "import Trails\nimport Signs"):
+        main = program(imports + "\nmain = print limit\n")
+        for command in COMMANDS:
+            assert "has since hidden it, as trails:Signs=2" in cluster.fails(1, *command, main)
+        assert cluster.ok(*COMMANDS[0], "--pin=Signs=1", main) == "1\n"
+    cluster.ok("push", package("trails", "Trails", "Signs", 3, field="exposed-modules"))
+    assert cluster.ok(*COMMANDS[0], main) == "3\n"
 
 
 def test_a_hidden_module_may_have_a_name_of_the_library(cluster, program, package):

@@ -229,6 +229,50 @@ void ModuleService::keep_packages_whole(const Program& program, int own_sources,
   }
 }
 
+// Once a package hides a module, its later texts have another name, and the newest under the old one is
+// stale.
+void ModuleService::refuse_since_hidden(const Program& program, int own_sources, const Demands& demands) {
+  std::map<std::string, uint64_t> unchecked;
+  for (int i = own_sources; i < program.sources_size(); ++i) {
+    const Source& source = program.sources(i);
+    if (!demands.contains(source.module())) unchecked[source.module()] = source.version();
+  }
+  while (!unchecked.empty()) {
+    const auto [first, version] = *unchecked.begin();
+    const ModuleRecord module = load(first, version);
+    const std::map<std::string, std::string> hidden = hidden_by_successors(module);
+    for (const std::string& name : module.package_modules()) {
+      const auto taken = unchecked.find(name);
+      if (taken == unchecked.end() || taken->second != version) continue;
+      unchecked.erase(taken);
+      if (!hidden.contains(name)) continue;
+      reject(
+          "{0}={1} is stale: its package has since hidden it, as {2}. Expose it and push again, or add --pin "
+          "{0}={1}",
+          name, version, hidden.at(name));
+    }
+    unchecked.erase(first);
+  }
+}
+
+std::map<std::string, std::string> ModuleService::hidden_by_successors(const ModuleRecord& module) {
+  std::map<std::string, std::string> hidden;
+  std::set<std::pair<std::string, uint64_t>> known;
+  for (const std::string& sibling : module.package_modules()) {
+    for (const Record& later : written_versions(sibling)) {
+      if (later.rank() <= module.version().version()) break;
+      if (known.contains({sibling, later.rank()}) || !last_of_package(later)) continue;
+      const ModuleRecord successor = load(later);
+      for (const std::string& name : successor.package_modules()) {
+        known.emplace(name, later.rank());
+        if (const size_t colon = name.find(':'); colon != std::string::npos)
+          hidden.emplace(name.substr(colon + 1), fmt::format("{}={}", name, later.rank()));
+      }
+    }
+  }
+  return hidden;
+}
+
 // A file may only be a copy of what the package would get without it, or got when it was pushed.
 void ModuleService::check_file(const ModuleRecord& importer, const Source& file) {
   Source meant;
@@ -306,6 +350,7 @@ Task<std::vector<std::string>> ModuleService::resolve(Prepare& request) {
       reject("{} is pinned, but the program does not import it", pin.module());
   }
   keep_packages_whole(program, own_sources, demands);
+  refuse_since_hidden(program, own_sources, demands);
   co_await refuse_names_with_two_meanings(program, own_sources, demands);
   std::vector<Record> used;
   for (int i = own_sources; i < program.sources_size(); ++i)

@@ -58,6 +58,9 @@ class ModuleService {
   void keep_packages_whole(const Program& program, int own_sources, const Demands& demands);
   void check_file(const ModuleRecord& importer, const Source& file);
   void check_version(const ModuleRecord& importer, const Source& taken);
+  void refuse_since_hidden(const Program& program, int own_sources, const Demands& demands);
+  // What the later packages that share a module with this one's hide: `routes:Config=2`, by `Config`.
+  std::map<std::string, std::string> hidden_by_successors(const ModuleRecord& module);
   Demands demands_of(const Pins& pins);
   // The version, and then all the pushed modules that it imports.
   std::vector<ModuleRecord> load_with_imports(const ModuleVersion& pin, const Pins& pins);
