@@ -17,7 +17,8 @@ struct Allocation {
   uint64_t word = 0;
   Value operand;  // Whoever keeps the call past a collection must trace this.
   uint64_t bytes = 0;
-  bool is_long = false;
+  // Likewise. Each is a root of its own, since a field may be spilled or evicted, and is then not evaluated.
+  Value second;
 
   // Nothing for any other primitive.
   static std::optional<Allocation> of(Primitive primitive, uint64_t a, uint64_t b) {
@@ -36,24 +37,15 @@ struct Allocation {
     }
   }
 
-  // The call of a long operation, which a task that is restored makes again. Its operand holds both
-  // arguments.
-  static Allocation of_long(heap::Heap& heap, Primitive primitive, uint64_t a, uint64_t b) {
-    const std::string_view kinds = info(primitive).arguments;
-    const Value both = heap.allocate(Header::make(Kind::Constructor, 0, 2, 2));
-    for (size_t index = 0; const uint64_t argument : {a, b}) {
-      both.pointer(index) = index < kinds.size() && kinds[index] == 'p' ? Value{argument} : Value{};
-      both.raw(index++) = argument;
-    }
-    return {.primitive = primitive, .operand = both, .is_long = true};
+  // The call of a long operation, which is made again if its work is lost. Its first argument is an object.
+  static Allocation of_long(Primitive primitive, uint64_t a, uint64_t b) {
+    if (info(primitive).arguments == "pp") return {primitive, 0, Value{a}, 0, Value{b}};
+    return {primitive, b, Value{a}};
   }
 
   // Throws like run_primitive.
   uint64_t make(heap::Heap& heap) const {
-    const auto argument = [&](size_t index) {
-      return operand.pointer(index).is_immediate() ? operand.raw(index) : operand.pointer(index).bits;
-    };
-    if (is_long) return run_primitive(heap, primitive, argument(0), argument(1));
+    if (info(primitive).arguments == "pp") return run_primitive(heap, primitive, operand.bits, second.bits);
     const bool has_length = primitive == Primitive::ArrayNew || primitive == Primitive::BytesNew;
     return has_length ? run_primitive(heap, primitive, word, operand.bits)
                       : run_primitive(heap, primitive, operand.bits, word);

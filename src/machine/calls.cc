@@ -58,6 +58,7 @@ void Machine::enter(Evaluator& self, Task& task) {
         task.operation ? await_operation(self, task) : allocate_now(self, task);
     if (!result) return;
     value = *result;
+    task.allocation = {};
   }
   const bool forces = state == Task::State::Fresh || state == Task::State::Blocked;
 
@@ -243,7 +244,7 @@ Reply handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b) noexcept 
       try {
         return run_primitive(heap_, static_cast<Primitive>(call), a, b);
       } catch (const LongOperation& operation) {
-        self.task->allocation = Allocation::of_long(heap_, static_cast<Primitive>(call), a, b);
+        self.task->allocation = Allocation::of_long(static_cast<Primitive>(call), a, b);
         return begin_operation(self, *self.task, operation);
       }
   }

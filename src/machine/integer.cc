@@ -18,6 +18,7 @@ class Operand {
  public:
   explicit Operand(uint64_t bits) {
     const Value value{bits};
+    LAZULI_CHECK_JOB(value.is_evaluated());
     if (value.tag() == kBig.tag()) {
       uint64_t* words = words_of(value);
       view_ = {0, static_cast<int>(words[0]), words + 1};

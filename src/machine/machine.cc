@@ -159,6 +159,7 @@ void Machine::empty_task(Evaluator& self, Task& task) {
   self.stack_bytes -= task.stack.bytes();
   task.stack.clear();
   task.end_operation();
+  task.allocation = {};
   task.goals.reset();
   task.value = {};
   task.awaited.store({}, std::memory_order_relaxed);
@@ -284,8 +285,10 @@ void Machine::trace_task(Evaluator& self, TaskId id, heap::Collector& collector)
   Task& task = tasks_[id];
   const bool stack_is_young = task.stack.trace(collector);
   collector.trace(task.value);
+  collector.trace(task.allocation.second);
   if (task.state == Task::State::Blocked) task.awaited.store(task.value, std::memory_order_relaxed);
-  if (stack_is_young || collector.is_young(task.value)) mark_dirty(self, id);
+  if (stack_is_young || collector.is_young(task.value) || collector.is_young(task.allocation.second))
+    mark_dirty(self, id);
 }
 
 void Machine::sweep_part(const heap::Collector& collector, size_t evaluator) {

@@ -18,6 +18,7 @@ struct SavedTask {
   template <typename Visit>
   void for_each_value(const Visit& visit) {
     visit(value.bits);
+    visit(allocation.second.bits);
     for (size_t at = 0; at + 1 < stack.size();) {
       const abi::Frame& frame = code::frame_at(stack[at]);
       for (const uint16_t root : frame.roots) visit(stack[at + 1 + root]);

@@ -77,7 +77,7 @@ class HeapLoader {
                               .value = {index.word()},
                               .allocation = {.primitive = static_cast<Primitive>(index.byte()),
                                              .word = index.varint(),
-                                             .is_long = index.byte() != 0}};
+                                             .second = {index.word()}}};
       const std::string_view stack = index.sized();
       task.stack.resize(stack.size() / sizeof(uint64_t));
       std::memcpy(task.stack.data(), stack.data(), task.stack.size() * sizeof(uint64_t));

@@ -179,7 +179,7 @@ void HeapWriter::write_tasks(ByteWriter& out) {
     out.word(task.value.bits);
     out.byte(static_cast<uint8_t>(task.allocation.primitive));
     out.varint(task.allocation.word);
-    out.byte(task.allocation.is_long ? 1 : 0);
+    out.word(task.allocation.second.bits);
     out.sized(bytes_of(task.stack));
   }
 }
