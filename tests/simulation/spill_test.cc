@@ -266,9 +266,9 @@ TEST_F(Exchanges, NorDoesOneOfWhichOnlyTheTargetsAreSpread) {
 }
 
 TEST_F(Exchanges, ThePairsOfOneKeyNeedNotFitANode) {
-  memory_bytes_ = 16 * kMiB;
+  memory_bytes_ = 12 * kMiB;
   slice_ = 10us;
-  start(1, 1024 * kMiB, {"hot", "250000"}, "Exchanges.hs");
+  start(1, 1024 * kMiB, {"hot", "210000"}, "Exchanges.hs");
   expect_right_answer();
 }
 
