@@ -1,6 +1,6 @@
 # The library showed the optimiser a value under a false type
 
-Case: syntax-1. Found by the language's tester, a model.
+Cases: syntax-1, language-1. Found by the language's tester, a model.
 
 **How it showed.** Vector's `generateM`, `replicateM` and `mapM` died of SIGSEGV where the monad's dictionary came at run time.
 
@@ -10,12 +10,12 @@ so the optimiser applied what it learnt in that branch to the other. Only a list
 
 **Fix.** The library has no unchecked conversion any more. The primitive needs `Coercible`, so the type checker proves each use.
 `Word`, `Word64` and `Char` are newtypes of `Int`, with hidden constructors. Arrays, vectors and `Same` convert by hidden methods of their classes.
-Every monad gathers a vector's items without writing in place.
+`ST` is told apart by a hidden method of `Monad`, whose type needs no conversion.
 
 **What failed.** A primitive was given no dictionaries, so at first a conversion could leave the match that allowed it. Three existing verdicts caught that.
 A derived `fmap` over a recursive newtype's phantom parameter needed the solver to look at roles before it unwraps.
+At first `ST` gathered its items as `IO` does, and so needed twice the vector's memory (language-1, `test_st_makes_a_vector_in_place`).
 
 **Tests.** `tests/programs/library/monads_known_at_run_time.hs`. `FrontEnd.TheWholeLibraryChecks` fails on any conversion that cannot be proved.
 
-**Cost.** `replicateM` in `ST` allocates five times as much: `vectorMonadic` in `bench/library` went from 36 to 190 MB, and in one run from 0.027 to 0.046 s.
-The other eleven vector cases allocate what they did.
+**Cost.** None was seen: the twelve vector cases of `bench/library` allocate what they did.

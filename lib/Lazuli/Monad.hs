@@ -7,9 +7,10 @@ import Lazuli.Base
 import Lazuli.List
 import Lazuli.Num
 import Lazuli.Ord
-import Lazuli.Prim (Bool (..))
+import Lazuli.Prim (Bool (..), Int)
 import Lazuli.Real
 import Lazuli.Text (error)
+import Lazuli.Token
 
 infixr 6 <>
 infixr 5 :|
@@ -67,7 +68,7 @@ class Functor f => Applicative f where
   a *> b = (id <$ a) <*> b
   a <* b = liftA2 const a b
 
--- | The last two methods are hidden from programs.
+-- | The last three methods are hidden from programs.
 class Applicative m => Monad m where
   (>>=) :: m a -> (a -> m b) -> m b
   (>>) :: m a -> m b -> m b
@@ -79,11 +80,16 @@ class Applicative m => Monad m where
   -- | Whether this is IO or ST, perhaps under another name. The argument is not evaluated.
   isSequential :: m a -> Bool
 
+  -- | The first argument, unless this is ST. There the second is given the steps of the third.
+  unlessST :: m b -> ((Int -> Token -> Step a) -> Token -> Step b) -> (Int -> m a) -> m b
+
+  {-# INLINE unlessST #-}
   {-# INLINE (>>) #-}
   {-# INLINE foldActions #-}
   a >> b = a >>= \_ -> b
   return = pure
   isSequential _ = False
+  unlessST other _ _ = other
   foldActions f start list = go start list
     where
       go acc [] = return acc

@@ -5,18 +5,15 @@
 -- An action passes along a token. Every operation on state takes it and gives it under a new name, so the optimiser can
 -- neither share two operations nor reorder them. The token is the region: a byte that says whether 'runST' has ended,
 -- and in the next word a count of the references made, which gives each the same number in every evaluation.
-module Lazuli.ST where
+module Lazuli.ST (module Lazuli.ST, module Lazuli.Token) where
 
 import Control.DeepSeq (NFData (..), rwhnf)
 import Lazuli.Base (actionShot)
 import Lazuli.Monad
 import Lazuli.Prim
-
-type Token = Bytes
+import Lazuli.Token
 
 newtype ST s a = ST (Token -> Step a)
-
-data Step a = Step Token a
 
 -- | It is never evaluated, which would give its key.
 data Cell a
@@ -65,9 +62,11 @@ instance Applicative (ST s) where
 instance Monad (ST s) where
   {-# INLINE (>>=) #-}
   {-# INLINE foldActions #-}
+  {-# INLINE unlessST #-}
   m >>= f = action (\token -> case perform m token of Step next x -> perform (f x) next)
   foldActions f start xs = foldActionsOnce f start xs
   isSequential _ = True
+  unlessST _ use f = action (\token -> use (\at -> perform (f at)) token)
 
 instance MonadFail (ST s) where
   fail message = action (\_ -> error message)

@@ -74,6 +74,11 @@ def test_an_unboxed_vector_that_a_monad_makes_stays_unboxed(tmp_path, making):
     assert in_little_memory(tmp_path, program, b"5000000\n" + b"x" * 5_000_000) == "5000000"
 
 
+def test_st_makes_a_vector_in_place(tmp_path):
+    program = VECTORS + "main = readLn >>= \\n -> print (U.sum (runST (U.generateM n (return . signum))))\n"
+    assert in_little_memory(tmp_path, program, b"7000000") == "6999999"
+
+
 @pytest.mark.parametrize("modules, letters", [
     (["Data.ByteString.Lazy.Char8"], 100_000_000), (["Data.Text.Lazy", "Data.Text.Lazy.IO"], 40_000_000)])
 def test_lazy_input_is_not_read_whole(tmp_path, modules, letters):

@@ -9,7 +9,7 @@ import qualified Control.Monad as Monad
 import qualified Data.List as List
 import qualified Data.Vector.Generic.Mutable as Mutable
 import Lazuli.Base (Located (..), build, oneShot)
-import Lazuli.Monad (isSequential)
+import Lazuli.Monad (isSequential, unlessST)
 import Lazuli.Prim
 import Lazuli.Primitive
 import Lazuli.ST
@@ -273,7 +273,10 @@ replicateM n m = generateM n (\_ -> m)
 
 generateM :: (Monad m, Vector v a) => Int -> (Int -> m a) -> m (v a)
 {-# INLINE generateM #-}
-generateM n f = collect (\at -> f at >>= \x -> return (Just x)) [0 .. max 0 n - 1]
+generateM n f = unlessST (collect (\at -> f at >>= \x -> return (Just x)) [0 .. max 0 n - 1]) inPlace f
+  where
+    {-# INLINE inPlace #-}
+    inPlace step token = perform (Mutable.generateM n (\at -> action (step at)) >>= frozenBy vectorOf) token
 
 iterateNM :: (Monad m, Vector v a) => Int -> (a -> m a) -> a -> m (v a)
 iterateNM n f start = unfoldrExactNM n (\m -> m >>= \x -> return (x, f x)) (return start)

@@ -95,7 +95,9 @@ zipWithM f as bs = izipWithM (\_ -> f) as bs
 
 izipWithM :: (Monad m, Vector v a, Vector v b, Vector v c) => (Int -> a -> b -> m c) -> v a -> v b -> m (v c)
 {-# INLINE izipWithM #-}
-izipWithM f as bs = zipping f as bs (\_ actions -> collect (\m -> m >>= \x -> return (Just x)) actions)
+izipWithM f as bs = zipping f as bs $ \shape actions -> case shape of
+  Indexed size item -> generateM size (\at -> case item at of Box m -> m)
+  About _ -> collect (\m -> m >>= \x -> return (Just x)) actions
 
 zipWithM_ :: (Monad m, Vector v a, Vector v b) => (a -> b -> m c) -> v a -> v b -> m ()
 {-# INLINE zipWithM_ #-}
