@@ -19,6 +19,7 @@ Options such as `-main-is`, which were dropped too, are refused.
 The language's tester, a model, then found that `-optc -march=native` was refused, since its value was taken for an option (`language-4`), and that `MachDeps.h` lacked some sizes (`language-5`).
 Both are mended, and what `get` writes is no longer checked for options.
 
-**Cost.** A backslash at the end of any line now joins it to the next, as under GHC. So a gap in a string is an error or another string, where 80d3484f kept it (`language-6`).
+**Cost.** A backslash at the end of any line now joins it to the next, as under GHC. That silently changed programs that worked under 80d3484f (`language-6`), so a gap in a string, or a comment that would swallow code, is refused.
+To keep gaps working would have been a silent difference from GHC.
 
 **Tests.** `tests/cluster/test_preprocessor.py`, which compares 60 generated modules with `ghc -E`.

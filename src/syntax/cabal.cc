@@ -124,8 +124,13 @@ class Reader {
       }
     }
     for (const CabalItem* field : named(sections_.library, "cpp-options")) {
-      for (const std::string& option : split_words(field->text, WordRule::Spaces, field->position))
-        options.add_for_preprocessor(option, field->position);
+      std::string option;
+      for (const std::string& word : split_words(field->text, WordRule::Spaces, field->position)) {
+        option += word;
+        if (option != "-D" && option != "-U" && option != "-I")
+          options.add_for_preprocessor(std::exchange(option, {}), field->position);
+      }
+      if (!option.empty()) fail(field->position, "{} needs a value", option);
     }
     for (const Word& word : list("include-dirs")) options.include_folders.push_back(word.text);
     for (const CabalItem* field : named(sections_.library, "ghc-options"))

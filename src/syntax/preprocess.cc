@@ -14,11 +14,13 @@
 #include <array>
 #include <csignal>
 #include <optional>
+#include <set>
 
 #include "base/descriptor.h"
 #include "base/error.h"
 #include "base/file.h"
 #include "base/temporary_folder.h"
+#include "syntax/joined_lines.h"
 #include "syntax/limits.h"
 #include "syntax/macros.h"
 
@@ -148,6 +150,7 @@ std::string without_marks(const std::string& output, const SourceFile& file, con
 }  // namespace
 
 std::string preprocess(const SourceFile& file, const Preprocessing& settings) {
+  refuse_misleading_joins(file);
   const fs::path folder = real_path(fs::path(file.name()).parent_path());
   std::vector<fs::path> allowed;
   std::ranges::transform(settings.allowed, std::back_inserter(allowed), real_path);
@@ -176,12 +179,16 @@ std::string preprocess(const SourceFile& file, const Preprocessing& settings) {
     done = run(words, folder, input);
   }
 
+  std::set<std::string> included;
   // This comes first, since a message could quote the file. A path through /proc means another file here.
   std::string text = without_marks(done.output, file, [&](const std::string& name, size_t line) {
     for (const fs::path& path : {(folder / name).lexically_normal(), real_path(folder / name)}) {
       if (std::ranges::none_of(allowed, [&](const fs::path& top) { return is_inside(path, top); }))
         throw Error("{}:{}: error: cannot find {} in the folders of the program", file.name(), line, name);
     }
+    if (included.insert(name).second && is_regular_file(folder / name))
+      refuse_misleading_joins(
+          {folder / name, read_file(folder / name, kMaxFileBytes), SourceFile::Origin::User});
   });
   if (!done.has_succeeded) report(done.errors, file);
   return text;

@@ -48,7 +48,7 @@ BUILT = {
         LIBRARY + "  hs-source-dirs: wrong\n  include-dirs: i\n", HEADERS | {"wrong/@.hs": INCLUDING % "<c.h>"}),
     "ghc-options": defining('ghc-options: -O2 -Wall -DA -DB -UB -optP-DC=2 "-DD=1 + 2"',
                             "A && !defined B && C + D == 5"),
-    "cpp-options": defining("cpp-options: -DA=3", "A == 3"),
+    "cpp-options": defining("cpp-options: -DA=3 -D B", "A == 3 && B"),
     "versions": defining("", "MIN_VERSION_p(1,2,0) && !MIN_VERSION_p(1,2,1) && defined CURRENT_PACKAGE_VERSION"),
     "only its dependencies": defining("", "defined MIN_VERSION_base && !defined MIN_VERSION_vector"),
     "an extension turned off": (

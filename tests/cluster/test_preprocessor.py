@@ -76,6 +76,22 @@ def test_a_program_gives_ghcs_answer(lazuli, program, text, answer):
     assert lazuli.ok("eval", program(text + "\n")) == answer + "\n"
 
 
+@pytest.mark.parametrize("text", [
+    'main = putStrLn (\'"\' : "one \\\n  \\two")', 'main = putStrLn "one \\ \n  \\two"',
+    "main = print $ 1 -- \\\n  + 2",
+], ids=["gap", "gap after a space", "comment"])
+def test_a_join_of_lines_that_would_change_valid_haskell_is_refused(lazuli, program, text):
+    assert re.search(r"Main.hs:2:\d+: error: under CPP", lazuli.fails(1, "eval", program(f"{CPP}{text}\n")))
+    program(text + "\n", "a.h")
+    assert re.search(r"a.h:1:\d+: error: under CPP", lazuli.fails(1, "eval", program(f'{CPP}#include "a.h"\n')))
+
+
+def test_other_joins_are_as_under_ghc(lazuli, program):
+    lines = ["#define A 1 \\", "  + 2", "-- /\\", "-- \\/", '{- "a \\', '  \\b" -}', "main = print (A, \\",
+             '  "a\\\\', '  \\b")']
+    assert lazuli.ok("eval", program(CPP + "\n".join(lines) + "\n")) == '(3,"ab")\n'
+
+
 LITERATE = "# A heading\n\n> main = print $ sum [ 1\n#ifdef TESTING\n>   , 1000\n#endif\n>   , 2 ]\n"
 
 
