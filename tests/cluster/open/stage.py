@@ -70,10 +70,9 @@ def run_as_under_eval(cluster, name, *arguments, options=(), seconds=30):
 
 
 def add_nodes(replicas, name, count, threads, memory):
-    before = len(replicas.node_names())
     replicas.launch(name, "node", f"--nodes={count}", f"--threads={threads}", f"--node-memory={memory}",
                     f"--name={name}", "--listen=127.0.0.1:0", "--data", replicas.folder / name)
-    wait_for(lambda: len(replicas.node_names()) == before + count, "the nodes to join")
+    wait_for(lambda: sum(each.startswith(f"{name}-") for each in replicas.node_names()) == count, "the nodes to join")
 
 
 class Faults:
