@@ -15,6 +15,9 @@ A turn is taken from a process whose task is parked, or is not needed while a ne
 **What failed.** Taking the turn first left 685 MB resident with 48 threads and a number of 10 MB, since malloc kept a freed copy in each thread's arena. Mapping the copies left 376 MB, of GMP's own space.
 So a process that does a large operation has malloc give back every block of over 4 MiB.
 
+At first all operations shared one room, so an undemanded `gcd` held up each of `main`'s small products (runtime-3, by the runtime's tester, a model). Small and needed
+operations now have rooms of their own. Waiting also made it common for an operand to be spilled or evicted, and then misread (runtime-1 and runtime-2): both are now roots.
+
 **Cost.** Such blocks take fresh pages each time. An operation that loses its turn is done again.
 
 **Tests.** `test_the_death_of_its_process_costs_only_time`, `test_those_that_wait_for_a_turn_hold_no_copies`, `SideTurn.*` and `SideWork.*`.

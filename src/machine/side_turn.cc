@@ -9,24 +9,32 @@
 namespace lazuli::machine {
 namespace {
 
-// Needed work that waits asks again sooner than this.
-constexpr Duration kReservation = 10ms;
+constexpr size_t kTurnsForNeeded = 2;
+
+// As many as there are turns would fit.
+bool is_small(const SideTurn::Request& request) {
+  return request.bytes * SideTurn::most_at_once(request.evaluators) <= request.room_bytes;
+}
 
 }  // namespace
 
 struct SideTurn::Table {
   [[nodiscard]] bool admits(const Request& request) const {
-    if (!request.is_needed && now() < reserved_until) return false;
-    size_t bytes = request.bytes;
-    for (const SideTurn* turn : turns) bytes += turn->request_.bytes;
-    return turns.empty() || (turns.size() < most_at_once(request.evaluators) && bytes <= request.room_bytes);
+    if (turns.size() + (request.is_needed ? 0 : kTurnsForNeeded) >= most_at_once(request.evaluators))
+      return false;
+    if (is_small(request)) return true;
+    size_t taken_bytes = 0;
+    for (const SideTurn* turn : turns) {
+      const Request& other = turn->request_;
+      if (!is_small(other) && (other.is_needed || !request.is_needed)) taken_bytes += other.bytes;
+    }
+    return taken_bytes == 0 || taken_bytes + request.bytes <= request.room_bytes;
   }
 
   void on_waited(const Request& request, Duration time) {
-    if (request.is_needed) reserved_until = now() + kReservation;
     for (SideTurn* turn : turns) {
       turn->unwatched_ += time / request.evaluators;
-      if (request.is_needed && !turn->request_.is_needed) turn->in_the_way_ += time;
+      if (request.is_needed && !turn->is_needed_) turn->in_the_way_ += time;
     }
     // The youngest has least to lose.
     const auto overdue = std::find_if(turns.rbegin(), turns.rend(), [](const SideTurn* turn) {
@@ -40,7 +48,6 @@ struct SideTurn::Table {
   std::mutex mutex;
   std::condition_variable has_room;
   std::vector<SideTurn*> turns;
-  Time reserved_until;
 };
 
 // Detached threads may outlive all that is static.
@@ -74,7 +81,7 @@ void SideTurn::let_stop(std::function<void()> stop) {
 
 void SideTurn::on_awaited(bool is_needed) {
   const std::scoped_lock lock(table().mutex);
-  request_.is_needed = is_needed;
+  is_needed_ = is_needed;
   unwatched_ = {};
   if (is_needed) in_the_way_ = {};
 }

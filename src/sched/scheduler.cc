@@ -172,7 +172,7 @@ Time Scheduler::run(Time now) {
       --idle_;
     }
     offer_work(now);
-    machine_.set_is_needed(Tasks::urgency(*task) != Urgency::kSpeculative);
+    machine_.set_is_needed(Tasks::urgency(*task) == Urgency::kDemanded);
     if (!run_slice(*task, now)) break;
   } while (now < end && !(is_loop && needs_settling_));
   self.hides_sparks.store(false, std::memory_order_relaxed);

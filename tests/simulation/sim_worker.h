@@ -23,6 +23,11 @@ class SimWorker : public node::WorkerLink, private worker::Seam {
   worker::Cores& cores() { return cores_; }
   // It does nothing more.
   void crash();
+  // Meanwhile it has no core, whatever its node grants.
+  void set_starved(bool is_starved) {
+    grant_.cores = is_starved ? 0 : unheeded_grant_.cores.load();
+    is_starved_ = is_starved;
+  }
   // Between these two, every write fails.
   void fill_disk();
   void free_disk();
@@ -34,7 +39,7 @@ class SimWorker : public node::WorkerLink, private worker::Seam {
   Time serve(Time& now) override;
   std::optional<wire::Notice> take_notice() override;
   [[nodiscard]] std::optional<node::Death> death() const override { return death_; }
-  worker::Grant& grant() override { return grant_; }
+  worker::Grant& grant() override { return is_starved_ ? unheeded_grant_ : grant_; }
   void on_grant_changed() override { host_.wake_loop(); }
   [[nodiscard]] Duration processor_time() const override { return worker_ ? worker_->busy_time() : 0ns; }
   worker::Evaluation* evaluation() override { return worker_ && !death_ ? worker_->evaluation() : nullptr; }
@@ -61,6 +66,8 @@ class SimWorker : public node::WorkerLink, private worker::Seam {
   Disk disk_{Descriptor(disk_file_)};
   Descriptor writable_file_;  // While the disk is full.
   worker::Grant grant_;
+  worker::Grant unheeded_grant_;
+  bool is_starved_ = false;
   worker::Cores cores_;
   std::deque<wire::Notice> notices_;
   std::optional<node::Death> death_;

@@ -67,5 +67,21 @@ TEST(WorkerDeath, TheTenthAtARootFailsTheJob) {
   EXPECT_THAT(trial.answer().error, HasSubstr("node0 crashed"));
 }
 
+// Its tasks are woken meanwhile, and look blocked until they run.
+TEST(WorkerWithoutCores, ItsJobIsNotSaidToStandStill) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    Trial trial(queens(), 2, 10ms, {}, seed, 1 + seed % 2);
+    trial.run_until_answered(kNever, [&] { return trial.nodes_at_work() == 2; });
+    trial.network().run_for(seed * 100ms);
+    SimWorker& starved = *trial.node((trial.root().value() + seed / 4) % 2)->workers().back();
+    starved.set_starved(true);
+    ASSERT_FALSE(trial.run_until_answered(trial.network().now() + 2min)) << seed;
+    starved.set_starved(false);
+    trial.finish();
+    EXPECT_EQ(trial.answer().output, "724\n");
+    EXPECT_EQ(store::counter(trial.stats(), "standstills"), 0) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace lazuli::simulation

@@ -33,6 +33,21 @@ TEST(SideTurn, TurnsAreBoundedInNumberAndInBytes) {
   EXPECT_EQ(count_of(1000), 1);
 }
 
+TEST(SideTurn, NeitherNeededNorSmallWorkWaitsForLargeWorkThatIsNotNeeded) {
+  const auto take = [](size_t bytes, bool is_needed) {
+    return SideTurn::take({.bytes = bytes, .room_bytes = 100, .evaluators = 2, .is_needed = is_needed}, 0ms);
+  };
+  std::vector<std::unique_ptr<SideTurn>> guesses;
+  for (const size_t bytes : {1000, 1}) {
+    while (auto turn = take(bytes, false)) guesses.push_back(std::move(turn));
+  }
+  EXPECT_GT(guesses.size(), 1);
+  const auto large = take(1000, true);
+  EXPECT_NE(large, nullptr);
+  EXPECT_EQ(take(1000, true), nullptr);
+  EXPECT_NE(take(1, true), nullptr);
+}
+
 TEST(SideTurn, WorkThatNobodyLooksForGivesWay) {
   const auto work = SideWork::in_process(never, SideTurn::take(kLarge, 0ms));
   EXPECT_EQ(SideTurn::take(kLarge, 6ms), nullptr);
