@@ -164,6 +164,18 @@ TEST(DeletedData, NorDoesOneThatWasCutShortOnceAllIsPruned) {
   }
 }
 
+TEST(DeletedData, ANameIsDeletedThoughTwoFullDisksLackOneOfItsVersions) {
+  DataWorld world;
+  DataVersion lone = world.put("t", "bytes");
+  for (const size_t replica : {1, 2}) world.store.disk(replica).room = SimDisk::Room::kLast;
+  lone.set_version(2);
+  lone.set_folder(bytes_of(Hash::of("another upload")));
+  plant(world, data_record(lone));
+  EXPECT_TRUE(world.remove_data("t"));
+  EXPECT_THAT(world.versions(), IsEmpty());
+  EXPECT_EQ(world.count(Kind::kChunk), 0);
+}
+
 TEST(DeletedData, ItGoesWithItsLastJobThoughThatDeletionIsTriedTwice) {
   DataWorld world;
   world.put("t", "bytes");
