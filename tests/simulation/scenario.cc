@@ -372,16 +372,12 @@ bool Scenario::on_event() {
   return ++verdict_.events <= kMaxEvents && observer_.on_event();
 }
 
-// A root may choose a node whose death it has yet to hear of, or one whose link to the last root at that
-// address has yet to break. That restore is begun again.
+// A root may choose a node whose death it has yet to hear of. That restore is begun again.
 void Scenario::look_for_dead_hosts() {
   const std::optional<size_t> root = cluster_.root();
   if (!root) return;
   for (const auto& [run, job] : cluster_.node(*root)->node().jobs()) {
     if (!job->is_root() || !job->spec().has_restore()) continue;
-    if (static_cast<const node::RootJob&>(*job).director().reason_to_end().ends_with("had loaded its part") &&
-        std::cmp_less(runs_with_dead_hosts_.size(), verdict_.faults))
-      runs_with_dead_hosts_.insert(run);
     if (!restoring_runs_.insert(run).second) continue;
     for (const std::string& bytes : job->spec().restore().hosts()) {
       const net::Peer host = net::Peer::from_bytes(bytes);
