@@ -37,7 +37,7 @@ wire::PartReply reply_of(Vault::Read read) {
 
 // For either kind of a vault's answer.
 auto replying(Partners::OnReply done) {
-  return [done = std::move(done)](auto result) { done(reply_of(std::move(result))); };
+  return [done = std::move(done)](auto&& result) { done(reply_of(std::forward<decltype(result)>(result))); };
 }
 
 Bookmark bookmark_of(const wire::Bookmark& at) {

@@ -141,7 +141,8 @@ void Vault::give_up(std::shared_ptr<Draft> draft) {
   });
 }
 
-void Vault::read(const File& file, std::function<Portion(const fs::path&, const Hash&)> work, OnRead done) {
+void Vault::read(const File& file, std::function<Portion(const fs::path&, const Hash&)> work,
+                 const OnRead& done) {
   if (!exists()) return queue_.defer([done] { done({.obstacle = kNoFolder, .is_lacking = true}); });
   queue_.run(
       [options = options_, path = path_of(file), key = key_of(file), work = std::move(work), done] {
@@ -204,7 +205,7 @@ void Vault::remove_all(const Hash& job) {
   });
 }
 
-void Vault::list_jobs(std::function<void(std::vector<Hash>)> done) {
+void Vault::list_jobs(const std::function<void(std::vector<Hash>)>& done) {
   queue_.run(
       [folders = cluster_folders_, done] {
         std::vector<Hash> jobs;

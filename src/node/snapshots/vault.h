@@ -81,7 +81,7 @@ class Vault {
 
   void remove_if(const Hash& job, std::function<bool(const std::string& name)> is_old);
   void remove_all(const Hash& job);
-  void list_jobs(std::function<void(std::vector<Hash>)> done);
+  void list_jobs(const std::function<void(std::vector<Hash>)>& done);
 
   void poll(Time now) { queue_.poll(now); }
   [[nodiscard]] Time next_poll(Time now) const { return queue_.next_poll(now); }
@@ -93,7 +93,7 @@ class Vault {
  private:
   void write(const std::shared_ptr<Draft>& draft, std::function<void(Draft&)> work, OnWritten done);
   void read(const File& file, std::function<Portion(const std::filesystem::path&, const Hash& key)> work,
-            OnRead done);
+            const OnRead& done);
   void check_from(const File& file, const Hash& hash, uint32_t turn, const Bookmark& from, OnRead done);
   [[nodiscard]] Hash key_of(const File& file) const;
   [[nodiscard]] std::filesystem::path path_of(const File& file) const;
