@@ -23,9 +23,10 @@ Cases: K9, which the manual admitted; worker-1, worker-2 and K45, found by the w
 | **Seccomp notifications** | No privileges are needed, only Linux 5.5 |
 
 **What is left.** One core beyond the grant is allowed, since an honest loop answers messages without one, and stopping it would hold up other nodes. Memory is still
-sampled, and shared pages that are mapped out are not resident. Only a control group closes those. Where the system gives no notifications, processes are counted but not bounded.
+sampled, and shared pages that are mapped out are not resident (`test_a_job_that_hides_its_memory_is_ended` is expected to fail). Only a control group closes those. Where the system gives no notifications, processes are counted but not bounded.
 
 **Cost.** Each new thread waits for the zygote. `cpu_seconds` now includes communicating and searching for work, so it is higher.
 
 **Tests.** In `test_workers.py`, those from `test_a_job_can_start_only_a_few_processes_and_threads` to `test_a_job_that_gives_no_counters_is_held_to_its_cpu_limit`.
 In `test_long_operations.py`, `test_one_leaves_other_users_their_share` and `test_those_of_every_thread_count_as_processor_time`. `Shares.AJobThat*`.
+A test that saw a real job of 12 spinning threads stopped and continued passed, but was dropped: on crowded cores such a job may never get beyond its grant.

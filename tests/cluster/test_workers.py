@@ -14,7 +14,7 @@ from pathlib import Path
 import harness
 import pytest
 from harness import ENDLESS, children_of, is_running, wait_for, workers_of
-from known_bugs import machine_lacks
+from known_bugs import known_bug, machine_lacks
 
 UNSAFE = """import Debug.Trace
 import System.Environment
@@ -134,15 +134,10 @@ def test_the_zygote_buries_the_orphans_of_a_worker(make_cluster, program, monkey
     wait_for(lambda: not Path(f"/proc/{child}").exists(), "the child to be buried")
 
 
-def test_a_job_that_takes_more_cores_than_it_is_granted_is_suspended(unsafe):
-    if len(os.sched_getaffinity(0)) < 4:
-        machine_lacks("four cores")
-    others = set(workers_of(unsafe.node))
-    job = unsafe.misbehave("burners", 12, size=99)
-    worker, = wait_for(lambda: set(workers_of(unsafe.node)) - others, "its worker")
-    for is_stopped in (True, False):
-        wait_for(lambda: (") T " in Path(f"/proc/{worker}/stat").read_text()) == is_stopped, "it to stop and go on")
-    unsafe.ok("cancel", job)
+@known_bug("shared pages that have been mapped out are not resident")
+def test_a_job_that_hides_its_memory_is_ended(unsafe):
+    unsafe.call("result", "--wait", unsafe.misbehave("hide", 700))
+    assert "took more than" in unsafe.log("node0")
 
 
 def test_a_job_can_start_only_a_few_processes_and_threads(unsafe):

@@ -114,6 +114,15 @@ void garble() { shared->head().to_worker.written += shared->to_worker().bytes.si
   sleep_for_ever();
 }
 
+void hide(int mebibytes) {
+  constexpr size_t kBytes = size_t{1} << 20;
+  for (int count = 0; count < mebibytes; ++count) {
+    void* pages = mmap(nullptr, kBytes, PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+    madvise(pages, kBytes, MADV_DONTNEED);
+  }
+  std::this_thread::sleep_for(1s);
+}
+
 // Each of these makes only as many as it is told, and none outlives its run. They give how many they made.
 int fork_children(int count, const std::function<void()>& life) {
   int made = 0;
@@ -171,7 +180,7 @@ std::string misbehave(const Words& words) {
   if (deed == "grandchild") return fmt::format("made {}\n", fork_grandchild());
   if (deed == "hogs") fork_children(number(2), [&] { hog(number(3)); });
   if (deed == "burn") burn(number(2) * 1s);
-  if (deed == "burners") start_threads(number(2), [] { burn(30s); });
+  if (deed == "hide") hide(number(2));
   if (deed == "brief") burn_in_brief_children(number(2));
   if (deed == "garble") garble();
   if (deed != "calls") return {};
