@@ -1,11 +1,11 @@
 # A long operation on `Integer`s began again with garbage for its operands
 
-Case: core-3. Found by the tester of the core, a model.
+Cases: core-3, runtime-1, runtime-2. Found by the testers of the core and of the runtime, both models.
 
 **How it showed.** A node spilled, and then took a snapshot, during a long `gcd`. After a kill, the job saved 16 in place of 1001.
 
 **Cause.** The task kept both operands as fields of one constructor. Only roots stay evaluated: a field can become a bale's entry, or the placeholder of an evicted copy.
-The call was made again with those, and the entry's raw word was taken for a small number. A lost turn or a killed child would do the same, with no snapshot.
+The call was made again with those, and the entry's raw word was taken for a small number. A wait for a turn did the same with no fault, after spilling (runtime-1) or eviction (runtime-2).
 
 **Fix.** Each operand is a root of its task, and is saved as one. An operand that is not evaluated fails a check.
 

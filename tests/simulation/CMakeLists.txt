@@ -39,6 +39,7 @@ set_tests_properties(simulation_eager simulation_eager_alikes simulation_eager_r
                      simulation_eager_memos PROPERTIES ENVIRONMENT LAZULI_SWITCHES=+eager,+audit)
 add_test(NAME simulation_streams COMMAND simulate --seeds 110 --shapes streams)
 add_test(NAME simulation_charts COMMAND simulate --seeds 80 --shapes charts)
+add_test(NAME simulation_costly_cell COMMAND simulate --seeds 1000 --faults none --shapes "charts hot")
 add_test(NAME simulation_minimise COMMAND simulate --seeds 120 --faults rollbacks-and-any --shapes minimise)
 add_test(NAME simulation_policies_off COMMAND simulate --first 1000 --seeds 100 --policies off)
 add_test(NAME simulation_policies_random COMMAND simulate --first 2000 --seeds 200 --policies random)
@@ -51,6 +52,7 @@ foreach(subject rollback scheduling memory spill memo laziness delivery search l
 endforeach()
 
 target_sources(rollback_test PRIVATE epochs_test.cc)
+target_sources(memo_test PRIVATE overruns_test.cc)
 
 # These two take as long as the rest of it.
 set(long_rollbacks *OutliveTwoRoots:*ARootThatDrains*)

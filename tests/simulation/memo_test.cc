@@ -1,6 +1,8 @@
 // What memo tables promise, checked in virtual time.
 #include <gtest/gtest.h>
 
+#include "simulation/known_bug.h"
+#include "simulation/observer.h"
 #include "simulation/trial.h"
 
 namespace lazuli::simulation {
@@ -84,6 +86,43 @@ TEST(Memo, NeitherManyTablesNorEntriesUnderWayFailAJobWhoseHeapFits) {
     trial.finish();
     EXPECT_EQ(trial.answer(), program.evaluate());
   }
+}
+
+// Either the answer or a failure for memory would do.
+TEST(Memo, ARecursionWhoseEntriesDoNotFitEndsSoon) {
+  const Program program = remembering("alone", 16);
+  const Duration with_room = Trial(program, 1).finish();
+  Trial trial(program, 1, 200us, memory_of(512 << 10));
+  const bool has_ended = trial.run_until_answered(trial.network().now() + 30 * with_room);
+  KNOWN_BUG(EXPECT_TRUE(has_ended), "has_ended");
+}
+
+// The root takes live nodes for lost, so it evaluates again what they go on to finish.
+std::string disagreement_after_repairs(const Program& program, Observer::Exemptions exemptions) {
+  for (int seed = 1; seed <= 200; ++seed) {
+    Trial trial(program, 3, 2ms, {}, seed);
+    Observer observer(trial, exemptions);
+    const auto disagrees = [&] { return !observer.on_event(); };
+    trial.run_until_answered(trial.network().now() + seed * 2ms, disagrees);
+    const size_t root = trial.root().value_or(0);
+    for (const size_t other : {(root + 1) % 3, (root + 2) % 3})
+      trial.network().cut_one_way(trial.address(other), trial.address(root));
+    trial.run_until_answered(trial.network().now() + 1min, disagrees);
+    if (!observer.disagreement().empty()) return observer.disagreement();
+  }
+  return "";
+}
+
+TEST(OneValue, ARepairedReportOfASearchHasANewAddress) {
+  const std::string seen =
+      disagreement_after_repairs(memos("search", 6), {.repaired_reports = false, .names_of_tables = true});
+  KNOWN_BUG(EXPECT_EQ(seen, ""), "another value");
+}
+
+TEST(OneValue, SoHasARepairedMemoisedFunction) {
+  const std::string seen =
+      disagreement_after_repairs(memos("returned", 12), {.repaired_reports = true, .names_of_tables = false});
+  KNOWN_BUG(EXPECT_EQ(seen, ""), "another value");
 }
 
 TEST(Memo, ASearchWithMemoisedCostsOutlivesADeath) {

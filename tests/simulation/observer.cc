@@ -11,17 +11,11 @@ namespace {
 
 constexpr size_t kFields = 24;
 
-// Each evaluation of `memo` names a table of its own, which no program can see. Simulated nodes are in 10/8.
-bool is_name_of_table(std::string_view bytes) {
-  return bytes.size() == sizeof(memo::Digest) + net::Peer::kWireBytes &&
-         net::Peer::from_bytes(memo::maker_in(bytes)).address.ip >> 24 == 10;
-}
-
 // All the nodes of a simulation map code at the same addresses, so headers can be compared.
 uint64_t head_of(Value value) {
   if (value.is_immediate()) return value.bits;
   const Header header = value.header();
-  if (header.kind() == Kind::Bytes) return is_name_of_table(value.bytes()) ? 0 : absl::HashOf(value.bytes());
+  if (header.kind() == Kind::Bytes) return absl::HashOf(value.bytes());
   return absl::HashOf(header.unmarked().bits, absl::MakeConstSpan(&value.raw(0), header.raws()));
 }
 
@@ -36,7 +30,7 @@ std::optional<std::string> repeated_entry(std::string_view log) {
 }
 
 bool Observer::on_event() {
-  if (reports_.are_possible()) follow_reports();
+  if (exemptions_.repaired_reports && reports_.are_possible()) follow_reports();
   for (Gaze& gaze : gazes_) {
     gaze.credit += gaze.objects_per_event;
     if (gaze.credit <= 0) continue;
@@ -73,12 +67,24 @@ void Observer::look_at(size_t node, Gaze& gaze) {
   }
 }
 
+// Each evaluation of `memo` names a table of its own, which no program can see. The name ends with its node.
+bool Observer::is_name_of_table(Value value) {
+  if (value.is_immediate() ||
+      value.header() != Header::of_length(Kind::Bytes, sizeof(memo::Digest) + net::Peer::kWireBytes))
+    return false;
+  const net::Address maker = net::Peer::from_bytes(memo::maker_in(value.bytes())).address;
+  for (size_t node = 0; node < cluster_.size(); ++node) {
+    if (cluster_.address(node) == maker) return true;
+  }
+  return false;
+}
+
 void Observer::see(Sight sight, Value value, int depth) {
   if (objects_left_ == 0) return;
   --objects_left_;
   value = follow(value);
   if (!value.is_evaluated()) return;
-  sight.head = head_of(value);
+  sight.head = exemptions_.names_of_tables && is_name_of_table(value) ? 0 : head_of(value);
   sights_.push_back(sight);
   if (value.is_immediate() || depth == 0) return;
   // The elements of an array may be copies, which have no addresses of their own.

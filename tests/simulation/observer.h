@@ -21,7 +21,14 @@ std::optional<std::string> repeated_entry(std::string_view log);
 
 class Observer {
  public:
-  explicit Observer(Cluster& cluster) : cluster_(cluster) {}
+  // The promise is known to fail for these: see docs/promises.md.
+  struct Exemptions {
+    bool repaired_reports;
+    bool names_of_tables;
+  };
+
+  explicit Observer(Cluster& cluster, Exemptions exemptions = {true, true})
+      : cluster_(cluster), exemptions_(exemptions) {}
 
   // Call it after every event. Returns false once two observations have disagreed.
   bool on_event();
@@ -44,12 +51,14 @@ class Observer {
     uint64_t slot;
   };
 
+  bool is_name_of_table(Value value);
   void follow_reports();
   void look_at(size_t node, Gaze& gaze);
   void see(Sight sight, Value value, int depth);
   void compare_sights(size_t node);
 
   Cluster& cluster_;
+  const Exemptions exemptions_;
   RecalledReports reports_{cluster_.program().executable};
   bool has_searched_ = false;
   absl::flat_hash_map<uint64_t, uint64_t> heads_;  // By place.

@@ -35,11 +35,13 @@ void RecalledReports::follow_loans(uint64_t run, graph::GlobalHeap& heap) {
     // A loan that was restored from a snapshot is an ordinary placeholder, but for its route.
     const std::optional<graph::Anchor> anchor = tables.routes.find_anchor(record.route(), 0);
     if (!anchor || !anchor->value || !anchor->path.empty() || !is_report(*anchor->value)) continue;
-    lender.awaited.insert(record.address);
-    if (record.failures == 0) still_lent.insert(record.address);
+    // One event may both repair a loan and lend it again.
+    graph::Id& last = lender.awaited.try_emplace(record.address, id).first->second;
+    if (std::exchange(last, id) == id && record.failures == 0) still_lent.insert(record.address);
   }
   const bool has_repaired = std::exchange(lender.repairs, tables.counters.repairs) != tables.counters.repairs;
-  absl::erase_if(lender.awaited, [&](graph::Address address) {
+  absl::erase_if(lender.awaited, [&](const auto& each) {
+    const graph::Address address = each.first;
     if (still_lent.contains(address)) return false;
     if (has_repaired) recalled_.insert(place_of(run, tables.links.peer(address.origin), address.slot));
     // A long report is answered with a reference, and can still be lost.

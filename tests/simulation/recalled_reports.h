@@ -13,6 +13,7 @@
 #include "code/executable.h"
 #include "graph/address.h"
 #include "graph/global_heap.h"
+#include "graph/tables/slab.h"
 
 namespace lazuli::simulation {
 
@@ -32,7 +33,7 @@ class RecalledReports {
  private:
   struct Lender {
     uint64_t repairs = 0;
-    absl::flat_hash_set<graph::Address> awaited;
+    absl::flat_hash_map<graph::Address, graph::Id> awaited;  // With the placeholder that each last had.
   };
 
   bool is_report(Value recipe);

@@ -5,6 +5,8 @@
 #include <set>
 
 #include "machine/failure.h"
+#include "memo/audit.h"
+#include "policy/eager.h"
 #include "simulation/cluster.h"
 #include "simulation/observer.h"
 #include "simulation/scratch_vault.h"
@@ -432,10 +434,12 @@ std::string Scenario::check_counters() const {
       return "a snapshot led to a failure";
   }
   if (verdict_.faults > 0) return "";
-  if (const std::optional<std::string> line = repeated_entry(stats.log()))
+  // These two switches are there to repeat evaluations.
+  const bool may_repeat = policy::kEager || memo::kAudit;
+  if (const std::optional<std::string> line = repeated_entry(stats.log()); line && !may_repeat)
     return fmt::format("without a fault, '{}' was logged twice", *line);
   if (stats.more().at("detours") > 0) return "without a fault, a fetch followed a route";
-  if (stats.repairs() + later_runs(stats) + stats.duplicate_evaluations() == 0) return "";
+  if (stats.repairs() + later_runs(stats) + (may_repeat ? 0 : stats.duplicate_evaluations()) == 0) return "";
   return fmt::format("without a fault: {} repairs, {} restarts, {} duplicate evaluations", stats.repairs(),
                      later_runs(stats), stats.duplicate_evaluations());
 }

@@ -108,25 +108,13 @@ std::optional<Value> Findings::intercept(Value thunk, Header header) {
     return remote;
   }
   ++own.misses;
-  own.open.push_back({thunk, *key, exchange_.now()});
+  own.open.push_back({thunk, *key});
   if (std::ranges::count(dear_codes_, header.low()) > 0) tables_.machine.request_yield();
   return std::nullopt;
 }
 
 bool Findings::is_claimed(Digest key, Time now) {
   return Time{Duration(WriteOnceTable::Place(table_, key).mark().value_or(0))} > now;
-}
-
-bool Findings::has_only_claim(Value blackhole, CodeNumber code) {
-  const auto claims = claimed_.find(blackhole.header().task());
-  if (std::ranges::count(dear_codes_, tables_.code.at(code).header.low()) == 0 || claims == claimed_.end())
-    return false;
-  const auto open = std::ranges::find(claims->second, blackhole, &Open::thunk);
-  if (open == claims->second.end() ||
-      tables_.host.now() - open->began > exchange_.claim_life(open->began) / 2)
-    return false;
-  const WriteOnceTable::Place place(table_, open->key);
-  return place.mark() == 0;
 }
 
 bool Findings::close(const Open& open, bool has_claim, EntryBatch& batch) {

@@ -50,10 +50,6 @@ class Findings : private machine::Interceptor, private heap::Roots {
   // For the variables of a lazy array: the names that they have, or new ones. In a pause.
   std::vector<Digest> names_of(std::span<const Value> objects);
 
-  // Whether it is a dear entry that other nodes would wait for, since none has begun it and its claim is
-  // fresh. In a pause.
-  bool has_only_claim(Value blackhole, CodeNumber code);
-
   EntryExchange& exchange() { return exchange_; }
   // Returns when to call it again.
   Time step(Time now);
@@ -64,7 +60,6 @@ class Findings : private machine::Interceptor, private heap::Roots {
   struct Open {
     Value thunk;  // Weak.
     Digest key;
-    Time began;  // Or a little earlier.
   };
   struct Wait {
     Value remote;

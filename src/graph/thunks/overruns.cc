@@ -13,7 +13,8 @@ namespace {
 
 using State = machine::Task::State;
 
-constexpr int kCheapTimesPerOverrun = 4;
+// The same on any link, so that what counts as expensive does not depend on the network.
+constexpr Duration kAllowedBlame = 3ms;
 // For one look, since the process may have been set aside.
 constexpr Duration kMostBlame = 1ms;
 // A search visits an object for so much blame, which takes about a tenth as long.
@@ -49,8 +50,7 @@ std::optional<CodeNumber> Overruns::code_at(uint32_t return_address) const {
 }
 
 Duration Overruns::allowed_blame(CodeNumber code) const {
-  return std::max(kCheapTimesPerOverrun * tables_.costs.cheap(),
-                  tables_.costs.is_repeated(code) ? Duration{} : patience_[code]);
+  return std::max(kAllowedBlame, tables_.costs.is_repeated(code) ? Duration{} : patience_[code]);
 }
 
 void Overruns::look(machine::TaskId task, Duration worked) {
@@ -95,10 +95,6 @@ void Overruns::step() {
 }
 
 void Overruns::examine(Suspect& suspect) {
-  if (tables_.findings.has_only_claim(suspect.thunk, suspect.code)) {
-    suspect.due = suspect.blame + allowed_blame(suspect.code);
-    return;
-  }
   const Origin origin = origin_of(suspect.thunk, suspect.code);
   if (origin != Origin::kUnknown) {
     suspect.stage = Stage::kCleared;
@@ -123,7 +119,7 @@ void Overruns::examine(Suspect& suspect) {
   spdlog::debug("{}: a thunk has overrun for {} us, and {}", tables_.options.self.address.str(),
                 suspect.blame / 1us, has_stopped ? "is stopped" : "has no known home");
   // One that was stopped goes on only if another wait for it has come.
-  suspect.due = suspect.blame + (has_stopped ? kCheapTimesPerOverrun * tables_.costs.cheap() : suspect.blame);
+  suspect.due = suspect.blame + (has_stopped ? kAllowedBlame : suspect.blame);
   patience_[suspect.code] = has_stopped ? Duration{} : suspect.due;
 }
 

@@ -3,7 +3,7 @@
 //
 // Note [Overruns]
 // Now and then an evaluator blames its time on the innermost thunk under way whose code other nodes may be
-// repeating. One that has been blamed for a few round trips *overruns*. If it is a copy, its address names
+// repeating. One that has been blamed for a few milliseconds *overruns*. If it is a copy, its address names
 // it. If it grew from a copy, that address and a path do: see grown_names.h. A joint never overruns: see Note
 // [Joints].
 //

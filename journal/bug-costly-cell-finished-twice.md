@@ -1,0 +1,23 @@
+# With no fault, the costly cell of a lazy table finished on several nodes
+
+Cases: promise-12, K31, and the dear entries of K32. Found by the simulator, and shown on real nodes by the tester of promises, a model.
+
+**Causes.** There were two.
+
+- A copy whose claim was the only one did not overrun for 25 ms. But a claim is a hint. In seed 771 of `charts hot` at 80d3484f, the home had finished the cell before it made entries.
+  So nobody had claimed it, and a reader finished it again. A value that cannot be pushed did the same.
+- A copy overran after four times the limit of a cheap thunk, which grows with the round trip. Beside a link of 8 ms, or one that was not yet measured, a cell of 20 ms never overran.
+
+**Fix.** Every copy overruns after 3 ms of blame, and then only its home decides who finishes it. The node acts at its next pause, up to about 8 ms later: in the simulator
+a cell of 5 ms still finished twice in 6 seeds of 8. So *expensive* means over about 15 ms, on any link.
+
+**Cost.** Cells of over a few milliseconds each cost a round trip. [Sparing them](lazy-tables.md) had taken `chartparse` on 8x4 from 25 s to between 6.8 and 8.9 s, together with claiming
+them at once, which stays. That was not timed again.
+
+**Tests.** `tests/simulation/overruns_test.cc`, and 1,000 seeds of `charts hot` without faults.
+
+## Still open
+
+| Case | What is left | What a fix needs | Test that is expected to fail |
+| --- | --- | --- | --- |
+| K32 | A thunk with no path, or whose path is found too late, has no home to ask. One that waits for an attempt, a joint, and an overrun in a cycle cannot be set aside | A name for what only thunks reach, and a way to split a stack that awaits a verdict. Not tried | `tests/cluster/open/test_evaluated_twice.py` |
