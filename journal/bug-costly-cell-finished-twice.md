@@ -12,9 +12,9 @@ Cases: promise-12, K31, and the dear entries of K32. Found by the simulator, and
 a cell of 5 ms still finished twice in 6 seeds of 8. So *expensive* means over about 15 ms, on any link.
 
 **Cost.** Cells of over a few milliseconds each cost a round trip. [Sparing them](lazy-tables.md) had taken `chartparse` on 8x4 from 25 s to between 6.8 and 8.9 s, together with claiming
-them at once, which stays. That was not timed again.
+them at once, which stays. That was not timed again. At 170 words on 4x1, on a crowded machine, two runs took 8.9 and 12.1 s before, and 8.2 and 13.5 s after.
 
-**Tests.** `tests/simulation/overruns_test.cc`, and 1,000 seeds of `charts hot` without faults.
+**Tests.** `tests/simulation/overruns_test.cc`, and 1,000 seeds of `charts hot` without faults. The first fails for the second cause. No test pins the first cause: at ee960445, seed 771 passes once the sparing alone is taken out, but seeds have changed since.
 
 ## Still open
 

@@ -25,4 +25,6 @@ lie 64 bytes apart. A memo table entered its keys only as XXH3's seed, which for
 - A procedure's fingerprint left out whether it is a thunk's, which the emitter reads. No two procedures are known to have met.
 - The compiler's cache knew a build by its size and its time, which two reproducible builds can share. It now goes by the linker's hash.
 
+**Cost.** 300,000 lookups of keys of 1 KB under `eval` took 2.1 s in place of 1.4, in single runs on a crowded machine. Findings and snapshots were not timed.
+
 **Tests.** `tests/unit/graph/identities_test.cc`, `tests/unit/snapshot/frames_test.cc`, and [those of look-alikes](testing-identities.md).
