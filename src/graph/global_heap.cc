@@ -124,8 +124,11 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
           entry != kNoEntry)
         tables.holds.add(from, entry);
       return;
-    case Item::Acknowledge:
-      return tables.holds.acknowledge(from, in.varint());
+    case Item::Acknowledge: {
+      const uint64_t packet = in.varint();
+      demands.on_acknowledged(from, packet);
+      return tables.holds.acknowledge(from, packet);
+    }
     case Item::Release:
       collection.note_release();
       return tables.holds.release(from, tables.links.read_address(in, from));

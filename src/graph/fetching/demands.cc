@@ -109,6 +109,7 @@ bool Demands::on_cancel(PeerId from, Id request) {
 }
 
 void Demands::on_peer_lost(PeerId peer) {
+  std::erase_if(unacknowledged_, [&](const auto& entry) { return entry.first.first == peer; });
   for (const Id id : demands_.ids()) {
     if (demands_[id].peer == peer) remove(id);
   }
@@ -356,6 +357,8 @@ void Demands::reply(Id id, Value value, Plan::Roots roots) {
   ByteWriter head;
   head.varint(demand.fetch.request);
   const Packer::Result result = packer_.pack(plan, {&value, 1}, extras);
+  if (demand.is_spark && result.number != 0)
+    unacknowledged_[{to, result.number}] = {to, demand.fetch.request, std::move(demands_[id].value)};
   const bool was_lazy = result.has_thunks || (demand.ahead && demand.ahead->has_evaluated());
   lazy_packets_ = was_lazy ? kLazyPackets : std::max(lazy_packets_ - 1, 0);
   spdlog::trace(

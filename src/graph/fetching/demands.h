@@ -15,6 +15,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -43,6 +44,7 @@ class Demands {
   void on_demand(PeerId from, Id request);
   // Returns whether it cancelled a loan.
   bool on_cancel(PeerId from, Id request);
+  void on_acknowledged(PeerId from, uint64_t packet) { unacknowledged_.erase({from, packet}); }
   void on_peer_lost(PeerId peer);
   void on_woken(Id id);
 
@@ -59,6 +61,7 @@ class Demands {
       if (const Demand& one = demands_[id]; one.is_spark) visit(one.peer, one.fetch.request, one.value.get());
     }
     for (const WriteBack& one : write_backs_) visit(one.lender, one.request, one.value.get());
+    for (const auto& [packet, one] : unacknowledged_) visit(one.lender, one.request, one.value.get());
   }
   [[nodiscard]] size_t size() const { return demands_.size(); }
 
@@ -118,6 +121,8 @@ class Demands {
   Fetcher& fetcher_;
   Slab<Demand> demands_;
   absl::flat_hash_map<std::pair<PeerId, Id>, Id> ids_;
+  // By their packets. A lender that reads one after its cut makes this node cut before it reads the answer.
+  std::map<std::pair<PeerId, uint64_t>, WriteBack> unacknowledged_;
   std::deque<WriteBack> write_backs_;
   std::deque<Id> ready_;
   std::vector<Id> polled_sparks_;  // Nobody is in a hurry for these.
