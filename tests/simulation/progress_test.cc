@@ -355,12 +355,14 @@ class LateNode : public testing::Test {
 
 TEST_F(LateNode, BuildsOnNoSnapshotThatWasCommittedWithoutIt) {
   site_.run_for(2min);
-  site_.network().cut(site_.address(parent_), site_.address(kLate));
-  site_.run_for(3s);
-  ASSERT_TRUE(site_.await_commits(1));
-  site_.network().heal();
-  site_.run_for(2s);
-  EXPECT_TRUE(site_.await_commits(3, 1min));
+  for (const size_t missed : {1, 2, 4}) {
+    site_.network().cut(site_.address(parent_), site_.address(kLate));
+    site_.run_for(3s);
+    ASSERT_TRUE(site_.await_commits(missed, 1min));
+    site_.network().heal();
+    site_.run_for(2s);
+    ASSERT_TRUE(site_.await_commits(3, 1min)) << missed;
+  }
 }
 
 TEST_F(LateNode, HoldsUpNoCutByGoingBackToItsParent) {
