@@ -1,0 +1,21 @@
+# What the fixes of 0.5.0 cost
+
+80d3484f and 9a98b5d3 took turns on an otherwise idle AMD EPYC virtual machine with 32 cores, and every output was checked. The programs were chosen before any was timed.
+
+    bench/layouts.py searches:egyptian,dimers,kalah,ones,lemmas,chartparse memo tables:visited --size large --layouts 8x4 --runs 1 --limit 25
+
+| Program | Seconds of each run, before | After |
+| --- | --- | --- |
+| `egyptian` | 2.16, 2.06, 2.22 | 2.09, 2.10, 2.09 |
+| `dimers` | 5.47, 4.12, 4.40 | 4.10, 4.29, 4.24 |
+| `kalah` | 3.35, 2.31, 2.40 | 2.39, 2.88, 2.30 |
+| `ones` | 3.44, 3.16, 3.19 | 3.33, 3.21, 3.27 |
+| `lemmas` | 4.14, 2.97, 2.96 | 2.91, 3.06, 2.93 |
+| `chartparse` | 9.85, 8.57, 8.40 | 7.82, 7.30, 8.51 |
+| `ones`, with a memo table | 2.48, 2.42, 2.45 | 2.64, 2.66, 2.58 |
+| `kalah`, with a memo table | 1.11, 1.05, 1.07 | 1.17, 1.17, 1.17 |
+| `visited`, on tables | 1.41, 1.34, 1.32 | 1.40, 1.42, 1.38 |
+
+The two with memo tables take 8 and 9% longer, presumably for SHA-256. No other median is above its old range.
+
+These jobs are short, fit in memory and meet no fault. One node, snapshots, spilling and the store were not timed.
