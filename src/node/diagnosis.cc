@@ -139,17 +139,25 @@ std::vector<std::string> explain_idle_part(const wire::Tally& total, const store
                         capacity.threads, noun, meanwhile)};
   }
 
-  // Then the idleness is the scheduler's choice, and no fault of the sparks' number.
+  const double waiting = counter(stats, "waiting_for_data_seconds") / capacity.seconds;
+  const std::string on_waiting =
+      fmt::format("waiting on fetches and shared thunks took {:.0f}% of the {}s' time{}", 100 * waiting, noun,
+                  chief_function(", most of all in", total.waits(), executable));
+  std::vector<std::string> notes;
+
+  // Then the idleness is the scheduler's choice, and no fault of the sparks' number. But a debt also stands
+  // for as long as sparks wait for a shared thunk.
   if (const double share = counter(root, "in_debt_seconds") / stats.run_seconds();
       share > 5 * kNotable &&
       (counter(root, "threads") == 1 || idleness.stretch_seconds < 5 * kNotable * stats.run_seconds())) {
-    return {fmt::format(
+    notes.push_back(fmt::format(
         "spreading did not pay, so for {:.0f}% of the run most sparks were kept on one node: moving them and "
         "their data took longer than running them. Give each more work for its input and result",
-        100 * std::min(share, 1.0))};
+        100 * std::min(share, 1.0)));
+    if (waiting > kNotable) notes.push_back(on_waiting);
+    return notes;
   }
 
-  std::vector<std::string> notes;
   // Parts of the capacity. Threads that wait for a shared thunk count twice, if one thread evaluates it.
   double unexplained = idle;
   const auto is_notable = [&](double share) {
@@ -160,11 +168,7 @@ std::vector<std::string> explain_idle_part(const wire::Tally& total, const store
     notes.push_back(fmt::format("a sequential stretch: one {} worked alone for {:.2f} s{}", noun,
                                 idleness.stretch_seconds, in_stretches));
   }
-  if (const double share = counter(stats, "waiting_for_data_seconds") / capacity.seconds; is_notable(share)) {
-    notes.push_back(fmt::format("waiting on fetches and shared thunks took {:.0f}% of the {}s' time{}",
-                                100 * share, noun,
-                                chief_function(", most of all in", total.waits(), executable)));
-  }
+  if (is_notable(waiting)) notes.push_back(on_waiting);
   if (const double share = counter(stats, "communicating_seconds") / capacity.seconds; is_notable(share)) {
     notes.push_back(fmt::format("moving sparks and data took {:.0f}% of the {}s' time", 100 * share, noun));
   }

@@ -165,10 +165,9 @@ void Vault::read(const File& file, std::function<Portion(const fs::path&, const 
       [done, folder = options_.folder] { done({.obstacle = folder.string() + " does not answer"}); });
 }
 
-void Vault::read(const File& file, const Hash& hash, const Bookmark& from, OnRead done) {
+void Vault::read(const File& file, const Hash& hash, const Bookmark& from, const OnRead& done) {
   read(
-      file, [=](const fs::path& path, const Hash& key) { return read_portion(path, key, hash, from); },
-      std::move(done));
+      file, [=](const fs::path& path, const Hash& key) { return read_portion(path, key, hash, from); }, done);
 }
 
 void Vault::check(const File& file, const Hash& hash, uint32_t turn, OnRead done) {

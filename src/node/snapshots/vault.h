@@ -75,7 +75,7 @@ class Vault {
   void finish(const std::shared_ptr<Draft>& draft, OnWritten done);
   void give_up(std::shared_ptr<Draft> draft);
 
-  void read(const File& file, const Hash& hash, const Bookmark& from, OnRead done);
+  void read(const File& file, const Hash& hash, const Bookmark& from, const OnRead& done);
   // Like reading to the end, but it gives no piece, and trusts most of them: see check_portion().
   void check(const File& file, const Hash& hash, uint32_t turn, OnRead done);
 
