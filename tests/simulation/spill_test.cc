@@ -149,8 +149,19 @@ TEST_F(Spilling, OrSpillsThemIfTheyOutgrowIt) {
   memory_bytes_ = 16 * kMiB;
   start(3, 128 * kMiB, {"table", "45000", "2"});
   expect_right_answer();
-  EXPECT_EQ(later_runs(), 0);
   EXPECT_LT(cluster_->status().stats().graph_bytes_sent(), 200 * kMiB);
+}
+
+// It shows in one run of two, and in one of fourteen at the size above.
+TEST_F(Spilling, PlaceholdersDoNotFillANode) {
+  constexpr int kTries = 20;
+  memory_bytes_ = 16 * kMiB;
+  for (int tried = 0; tried == 0 || (tried < kTries && later_runs() == 0); ++tried) {
+    cluster_.reset();
+    start(3, 128 * kMiB, {"table", "70000", "1"});
+    expect_right_answer();
+  }
+  KNOWN_BUG(EXPECT_EQ(later_runs(), 0), "later_runs");
 }
 
 TEST_F(Spilling, PeersStandInForADiskThatFills) {

@@ -79,8 +79,7 @@ TEST(Disk, WithoutAFolderItHasNoRoom) {
 
 TEST(Disk, AFolderThatHasGoneIsMadeAgain) {
   const std::filesystem::path top = std::filesystem::current_path() / ("disk-" + std::to_string(getpid()));
-  if (!Disk::make_file(top.parent_path(), 1 << 20).valid())
-    GTEST_SKIP() << "this file system takes no spill file";
+  ASSERT_TRUE(Disk::make_file(top.parent_path(), 1 << 20).valid()) << "this file system takes no spill file";
   const bool has_file = Disk::make_file(top / "node", 1 << 20).valid();
   std::filesystem::remove_all(top);
   EXPECT_TRUE(has_file);
