@@ -11,4 +11,4 @@ from outside, the node reports in its place that the time does not count. Nor do
 
 **Cost.** The node's other workers end with it.
 
-**Test.** `test_a_node_whose_zygote_is_stopped_ends_and_its_jobs_lose_no_time`.
+**Test.** `test_a_node_continues_its_zygote_or_ends_and_its_jobs_lose_no_time`. The node now [first continues it](bug-stopped-processes.md).

@@ -20,6 +20,16 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A whole group that is being stopped can look so once.
+constexpr int kLooksToContinue = 2;
+constexpr int kLooksToKill = 6;
+
+std::string state_of(pid_t process) {
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", process)), text, '\0');
+  return text.substr(text.rfind(')') + 1, 2);
+}
+
 size_t threads_of(pid_t process) {
   // The folder has a link for each, and the usual two.
   struct stat folder{};
@@ -51,6 +61,15 @@ size_t proportional_bytes(pid_t process) {
 
 }  // namespace
 
+bool is_stopped(pid_t process) {
+  const std::string state = state_of(process);
+  return state == " T" || state == " t";
+}
+
+bool is_held_up(pid_t process) { return is_stopped(process) || state_of(process) == " D"; }
+
+Duration ProcessGroup::Member::processor_time() const { return has_clock ? read_clock(clock) : Duration{}; }
+
 ProcessGroup::ProcessGroup(pid_t leader) : leader_(leader) {}
 
 void ProcessGroup::find_children() {
@@ -69,6 +88,16 @@ void ProcessGroup::forget_ended_children() {
     of_ended_children_ = std::max(of_ended_children_, time_of_awaited_children(leader_.pid));
 }
 
+void ProcessGroup::rouse_children() {
+  std::map<pid_t, Stop> before = std::exchange(stops_, {});
+  for (const Member& child : children_) {
+    if (!is_stopped(child.pid) || is_stopped(leader_.pid)) continue;
+    Stop& stop = stops_[child.pid] = {child.processor_time(), 1};
+    if (stop.processor_time == before[child.pid].processor_time) stop.looks += before[child.pid].looks;
+    if (stop.looks >= kLooksToContinue) kill(child.pid, stop.looks >= kLooksToKill ? SIGKILL : SIGCONT);
+  }
+}
+
 size_t ProcessGroup::threads() const {
   size_t count = threads_of(leader_.pid);
   for (const Member& child : children_) count += threads_of(child.pid);
@@ -79,9 +108,8 @@ bool ProcessGroup::is_thread_of_leader(pid_t thread) const { return tgkill(leade
 
 // The clock of a child that has been waited for reads 0, so none counts twice.
 Duration ProcessGroup::processor_time() const {
-  const auto time_of = [](const Member& one) { return one.has_clock ? read_clock(one.clock) : Duration{}; };
-  Duration time = time_of(leader_) + of_ended_children_;
-  for (const Member& child : children_) time += time_of(child);
+  Duration time = leader_.processor_time() + of_ended_children_;
+  for (const Member& child : children_) time += child.processor_time();
   return most_time_ = std::max(most_time_, time);
 }
 

@@ -6,11 +6,17 @@
 
 #include <cstddef>
 #include <ctime>
+#include <map>
 #include <vector>
 
 #include "base/time.h"
 
 namespace lazuli::node {
+
+// As by a debugger. No job can bring that about.
+bool is_stopped(pid_t process);
+// The same, or by swapping.
+bool is_held_up(pid_t process);
 
 class ProcessGroup {
  public:
@@ -19,6 +25,9 @@ class ProcessGroup {
   // It goes through all of the machine's processes.
   void find_children();
   void forget_ended_children();
+  // Continues a child that is stopped while its leader is not, and kills one that stays so. Its work is then
+  // done again. Call it several times a second.
+  void rouse_children();
 
   [[nodiscard]] size_t children() const { return children_.size(); }
   [[nodiscard]] size_t threads() const;
@@ -30,14 +39,21 @@ class ProcessGroup {
  private:
   struct Member {
     explicit Member(pid_t process) : pid(process) { has_clock = clock_getcpuclockid(pid, &clock) == 0; }
+    [[nodiscard]] Duration processor_time() const;
 
     pid_t pid;
     clockid_t clock{};
     bool has_clock;
   };
 
+  struct Stop {
+    Duration processor_time{};
+    int looks = 0;
+  };
+
   Member leader_;
   std::vector<Member> children_;
+  std::map<pid_t, Stop> stops_;
   Duration of_ended_children_{};
   mutable Duration most_time_{};
 };

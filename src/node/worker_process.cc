@@ -27,21 +27,6 @@ constexpr size_t kLogLineBytes = 4096;
 // Unless the node's log is for debugging.
 constexpr size_t kMostLoggedBytes = size_t{1} << 20;
 
-std::string state_of(pid_t process) {
-  std::string text;
-  std::getline(std::ifstream(fmt::format("/proc/{}/stat", process)), text, '\0');
-  return text.substr(text.rfind(')') + 1, 2);
-}
-
-// As by a debugger. No job can bring that about.
-bool is_stopped(pid_t process) {
-  const std::string state = state_of(process);
-  return state == " T" || state == " t";
-}
-
-// The same, or by swapping.
-bool is_held_up(pid_t process) { return is_stopped(process) || state_of(process) == " D"; }
-
 size_t peak_resident_kibibytes(pid_t process) {
   std::ifstream status(fmt::format("/proc/{}/status", process));
   size_t kibibytes = 0;
@@ -77,12 +62,14 @@ WorkerProcess::~WorkerProcess() {
     spdlog::debug("the worker of job {} has held {} kB at most", name_, peak_resident_kibibytes(pid_));
   // The worker's copy would keep it in the poller.
   shop_.poller_.remove(bell_);
+  close_gate();
   shop_.workers_.erase(ticket_);
   shop_.zygote_.end(ticket_);
 }
 
-void WorkerProcess::on_news(const Zygote::News& news) {
+void WorkerProcess::on_news(Zygote::News news) {
   using Kind = Zygote::News::Kind;
+  if (last_news_) return;
   switch (news.kind) {
     case Kind::kStarted:
       pid_ = news.number;
@@ -90,7 +77,9 @@ void WorkerProcess::on_news(const Zygote::News& news) {
       watchdog_.emplace(shop_.patience_, pid_, shop_.least_allowance_);
       kill(pid_, worker::LoopBell::kSignal);
       return;
-    case Kind::kForked:
+    case Kind::kGated:
+      return open_gate(std::move(news.gate), news.number);
+    case Kind::kUngated:
       forked_at_ = next_search_ = now();
       return;
     case Kind::kRefused:
@@ -103,6 +92,26 @@ void WorkerProcess::on_news(const Zygote::News& news) {
       last_news_ = death_by(news.number);
       return;
   }
+}
+
+void WorkerProcess::open_gate(Descriptor calls, pid_t worker) {
+  try {
+    if (!calls.valid()) throw Error("{}", system_reason(EMFILE));
+    shop_.gates_.add(calls, EPOLLIN, this);
+    gate_.emplace(std::move(calls), worker, evaluators_);
+  } catch (const Error& error) {
+    last_news_ = {Death::Kind::kUnborn, fmt::format("could not start: {}", error.what())};
+  }
+}
+
+void WorkerProcess::on_gate(uint32_t events) {
+  if ((events & EPOLLIN) != 0 && gate_ && gate_->answer()) forked_at_ = next_search_ = now();
+  if ((events & EPOLLHUP) != 0) close_gate();
+}
+
+void WorkerProcess::close_gate() {
+  if (gate_) shop_.gates_.remove(gate_->descriptor());
+  gate_.reset();
 }
 
 Death WorkerProcess::death_by(int signal) const {
@@ -120,7 +129,8 @@ void WorkerProcess::condemn(std::string cause) {
 void WorkerProcess::order(const wire::Order& order, Time now) {
   if (order.has_start()) {
     ticket_ = shop_.zygote_.start(std::exchange(memory_, {}), bell_, std::exchange(log_end_, {}),
-                                  std::exchange(disk_, {}), order.start().evaluators());
+                                  std::exchange(disk_, {}));
+    evaluators_ = order.start().evaluators();
     shop_.workers_[ticket_] = this;
   }
   if (order.has_count()) count_asked_at_ = std::min(count_asked_at_, now);
@@ -252,6 +262,7 @@ void WorkerProcess::look_at_children(ProcessGroup& group, Time now) {
     group.find_children();
   }
   group.forget_ended_children();
+  if (!is_suspended_) group.rouse_children();
   if (group.children_hold_more_than(most_bytes_))
     condemn(fmt::format("took more than {} MB of memory in its children", most_bytes_ / 1'000'000));
 }
@@ -259,6 +270,7 @@ void WorkerProcess::look_at_children(ProcessGroup& group, Time now) {
 // A node that cannot start workers must get no jobs. It ends, as it does when its zygote dies.
 void WorkerProcess::await_birth(Time now) {
   const pid_t zygote = shop_.zygote_.pid();
+  shop_.zygote_.rouse();
   if (!watchdog_) watchdog_.emplace(shop_.patience_, zygote, shop_.least_allowance_);
   watchdog_->look(now);
   if (!watchdog_->is_stuck() || watchdog_->is_spinning()) return;

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "net/watchdog.h"
+#include "node/clone_gate.h"
 #include "node/crash_record.h"
 #include "node/process_group.h"
 #include "node/worker_processes.h"
@@ -34,7 +35,8 @@ class WorkerProcess : public WorkerLink {
   void set_suspended(bool is_suspended) override;
   [[nodiscard]] size_t resident_bytes() const;
 
-  void on_news(const Zygote::News& news);
+  void on_news(Zygote::News news);
+  void on_gate(uint32_t events);
   void read_log();
 
  private:
@@ -43,6 +45,8 @@ class WorkerProcess : public WorkerLink {
   void exchange();
   void receive(worker::Letter letter);
   void ring();
+  void open_gate(Descriptor calls, pid_t worker);
+  void close_gate();
   void look(Time now);
   void look_at_children(ProcessGroup& group, Time now);
   void await_birth(Time now);
@@ -70,6 +74,8 @@ class WorkerProcess : public WorkerLink {
   Zygote::Ticket ticket_ = 0;
   pid_t pid_ = 0;
   std::optional<ProcessGroup> group_;
+  size_t evaluators_ = 0;
+  std::optional<CloneGate> gate_;
   std::optional<Time> forked_at_;  // When it last did.
   Time next_search_ = kNever;      // For its children.
   bool is_suspended_ = false;

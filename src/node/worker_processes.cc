@@ -35,6 +35,7 @@ WorkerProcesses::WorkerProcesses(Zygote& zygote, Duration patience, std::filesys
       patience_(patience),
       least_allowance_(net::Watchdog::usual_allowance(patience)) {
   poller_.add(zygote.descriptor(), EPOLLIN, &zygote);
+  poller_.add(gates_.descriptor(), EPOLLIN, &gates_);
 }
 
 std::unique_ptr<WorkerLink> WorkerProcesses::hire(Relay& relay, std::string name, size_t most_bytes,
@@ -58,14 +59,18 @@ void WorkerProcesses::poll() {
   for (const epoll_event& event : poller_.wait(buffer, 0)) {
     if (event.data.ptr == &zygote_) {
       has_news = true;
+    } else if (event.data.ptr == &gates_) {
+      std::array<epoll_event, 16> calls;
+      for (const epoll_event& call : gates_.wait(calls, 0))
+        static_cast<WorkerProcess*>(call.data.ptr)->on_gate(call.events);
     } else if (event.data.ptr != nullptr) {
       static_cast<WorkerProcess*>(event.data.ptr)->read_log();
     }
   }
   if (!has_news) return;
-  while (const std::optional<Zygote::News> news = zygote_.take_news()) {
+  while (std::optional<Zygote::News> news = zygote_.take_news()) {
     if (const auto found = workers_.find(news->ticket); found != workers_.end())
-      found->second->on_news(*news);
+      found->second->on_news(std::move(*news));
   }
 }
 

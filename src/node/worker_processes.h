@@ -38,6 +38,7 @@ class WorkerProcesses : public Workshop {
   Duration least_allowance_;
   Escort escort_;
   net::Poller poller_;
+  net::Poller gates_;
   std::map<Zygote::Ticket, WorkerProcess*> workers_;
 };
 

@@ -5,7 +5,6 @@
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/epoll.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
@@ -28,18 +27,18 @@ namespace {
 using Ticket = Zygote::Ticket;
 using News = Zygote::News;
 
-// A request is a ticket, with descriptors to start a worker, or with none to end it. A new worker hands
-// over its gate in the same form.
+// A request is a ticket, with descriptors to start a worker, or with none to end it. News has the same
+// form, and a new worker hands over its gate as news.
 constexpr size_t kDescriptors = 4;
 constexpr size_t kMostReasonBytes = 512;
 // Of a worker. Each pipe can hold some of the kernel's memory.
 constexpr rlim_t kMostOpenFiles = 1024;
 constexpr char kHasGates = '+';
 
-struct Request {
-  Request() = default;
-  Request(const Request&) = delete;
-  Request& operator=(const Request&) = delete;
+struct Parcel {
+  Parcel() = default;
+  Parcel(const Parcel&) = delete;
+  Parcel& operator=(const Parcel&) = delete;
 
   void attach(std::span<const int> descriptors) {
     header.msg_controllen = descriptors.empty() ? 0 : CMSG_SPACE(descriptors.size_bytes());
@@ -59,7 +58,8 @@ struct Request {
 
   struct Words {
     Ticket ticket = 0;
-    size_t evaluators = 0;
+    News::Kind kind{};
+    int number = 0;
   } words;
   iovec body{&words, sizeof words};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(kDescriptors * sizeof(int))> control{};
@@ -102,10 +102,6 @@ class Spawner {
     const pid_t gated = fork_for([] { _exit(CloneGate::enter().valid() ? 0 : 1); });
     if (gated < 0 || waitpid(gated, &status, 0) < 0) throw Error("cannot fork: {}", system_reason());
     has_gates_ = status == 0;
-    std::array<int, 2> ends{};
-    if (socketpair(AF_UNIX, SOCK_SEQPACKET, 0, ends.data()) != 0) throw Error("{}", system_reason());
-    gates_in_ = Descriptor(ends[0]);
-    gates_out_ = Descriptor(ends[1]);
     net::allow_many_descriptors();
   }
 
@@ -118,14 +114,9 @@ class Spawner {
     sigaddset(&deaths, SIGCHLD);
     const Descriptor signals(signalfd(-1, &deaths, SFD_NONBLOCK));
     for (bool has_node = true; has_node;) {
-      std::array<pollfd, 4> watched{{{socket_, POLLIN},
-                                     {signals.get(), POLLIN},
-                                     {gates_in_.get(), POLLIN},
-                                     {gates_.descriptor().get(), POLLIN}}};
+      std::array<pollfd, 2> watched{{{socket_, POLLIN}, {signals.get(), POLLIN}}};
       poll(watched.data(), watched.size(), -1);
       if (watched[0].revents != 0) has_node = obey();
-      if (watched[2].revents != 0) take_gate();
-      if (watched[3].revents != 0) answer_gates();
       if (signalfd_siginfo info{}; read(signals.get(), &info, sizeof info) > 0) look_for_deaths();
     }
     for (const auto& [ticket, child] : children_) kill_group(child.pid);
@@ -134,8 +125,6 @@ class Spawner {
  private:
   struct Child {
     pid_t pid = 0;
-    size_t evaluators = 0;
-    std::unique_ptr<CloneGate> gate;
     bool is_dead = false;
     bool is_wanted = true;
   };
@@ -150,57 +139,28 @@ class Spawner {
   }
 
   bool obey() {
-    Request request;
+    Parcel request;
     if (recvmsg(socket_, &request.header, 0) <= 0) return false;
     if (CMSG_FIRSTHDR(&request.header) == nullptr) {
       end(request.words.ticket);
       return true;
     }
     const auto [memory, bell, log, disk] = request.detach();
-    start(request.words.ticket, request.words.evaluators, memory, bell, log, disk);
+    start(request.words.ticket, memory, bell, log, disk);
     return true;
   }
 
   // In a new worker, before any of its job is there.
   void hand_over_gate(Ticket ticket) const {
     const Descriptor calls = CloneGate::enter();
-    Request request;
-    request.words.ticket = ticket;
-    request.attach(std::array{calls.get()});
-    while (sendmsg(gates_out_.get(), &request.header, MSG_NOSIGNAL) < 0) {
+    while (!tell({ticket, News::Kind::kGated, getpid()}, std::array{calls.get()})) {
       if (errno != ETOOMANYREFS) throw Error("cannot bound its processes: {}", system_reason());
       poll(nullptr, 0, 1);
     }
   }
 
-  void take_gate() {
-    Request request;
-    if (recvmsg(gates_in_.get(), &request.header, 0) <= 0) return;
-    Descriptor calls = std::move(request.detach()[0]);
-    const auto found = children_.find(request.words.ticket);
-    if (found == children_.end() || !calls.valid()) return;
-    Child& child = found->second;
-    gates_.add(calls, EPOLLIN, &*found);
-    child.gate = std::make_unique<CloneGate>(std::move(calls), child.pid, child.evaluators);
-  }
-
-  void answer_gates() {
-    std::array<epoll_event, 16> buffer;
-    for (const epoll_event& event : gates_.wait(buffer, 0)) {
-      auto& [ticket, child] = *static_cast<std::pair<const Ticket, Child>*>(event.data.ptr);
-      if ((event.events & EPOLLIN) != 0 && child.gate->answer()) tell({ticket, News::Kind::kForked});
-      if ((event.events & EPOLLHUP) != 0) close_gate(child);
-    }
-  }
-
-  // A new worker's copy would keep it in the poller.
-  void close_gate(Child& child) {
-    if (child.gate) gates_.remove(child.gate->descriptor());
-    child.gate.reset();
-  }
-
-  void start(Ticket ticket, size_t evaluators, const Descriptor& memory, const Descriptor& bell,
-             const Descriptor& log, const Descriptor& disk) {
+  void start(Ticket ticket, const Descriptor& memory, const Descriptor& bell, const Descriptor& log,
+             const Descriptor& disk) {
     const pid_t zygote = getpid();
     const pid_t pid = fork_for([&] {
       setpgid(0, 0);
@@ -228,18 +188,20 @@ class Spawner {
       sandbox_.enter();
       worker::run_worker(shared, own_bell, std::move(own_disk));
     });
-    if (pid < 0) return tell({ticket, News::Kind::kRefused, errno});
+    if (pid < 0) {
+      tell({ticket, News::Kind::kRefused, errno});
+      return;
+    }
     setpgid(pid, pid);
-    children_[ticket] = {pid, evaluators};
+    children_[ticket] = {pid};
     tell({ticket, News::Kind::kStarted, pid});
-    if (!has_gates_) tell({ticket, News::Kind::kForked});
+    if (!has_gates_) tell({ticket, News::Kind::kUngated});
   }
 
   void end(Ticket ticket) {
     const auto found = children_.find(ticket);
     if (found == children_.end()) return;
     kill_group(found->second.pid);
-    close_gate(found->second);
     found->second.is_wanted = false;
     if (found->second.is_dead) look_for_deaths();
   }
@@ -257,14 +219,16 @@ class Spawner {
     }
   }
 
-  void tell(const News& news) const { send(socket_, &news, sizeof news, MSG_NOSIGNAL); }
+  bool tell(const Parcel::Words& words, std::span<const int> descriptors = {}) const {
+    Parcel news;
+    news.words = words;
+    news.attach(descriptors);
+    return sendmsg(socket_, &news.header, MSG_NOSIGNAL) >= 0;
+  }
 
   int socket_;
   Sandbox sandbox_;
   bool has_gates_ = false;
-  Descriptor gates_in_;
-  Descriptor gates_out_;
-  net::Poller gates_;
   std::map<Ticket, Child> children_;
 };
 
@@ -322,27 +286,31 @@ void Zygote::await_readiness() {
 
 Zygote::~Zygote() {
   socket_.close();
-  kill(pid_, SIGCONT);
+  rouse();
   waitpid(pid_, nullptr, 0);
 }
 
 Ticket Zygote::start(const Descriptor& memory, const Descriptor& bell, const Descriptor& log,
-                     const Descriptor& disk, size_t evaluators) {
+                     const Descriptor& disk) {
   const std::array numbers{memory.get(), bell.get(), log.get(), disk.get()};
-  ask(++last_ticket_, evaluators, std::span(numbers).first(kDescriptors - (disk.valid() ? 0 : 1)));
+  ask(++last_ticket_, std::span(numbers).first(kDescriptors - (disk.valid() ? 0 : 1)));
   return last_ticket_;
 }
 
-void Zygote::end(Ticket ticket) { ask(ticket, 0, {}); }
+void Zygote::end(Ticket ticket) { ask(ticket, {}); }
+
+void Zygote::rouse() const { kill(pid_, SIGCONT); }
 
 // If the zygote has died, take_news() says so.
-void Zygote::ask(Ticket ticket, size_t evaluators, std::span<const int> descriptors) {
-  Request request;
-  request.words = {ticket, evaluators};
+void Zygote::ask(Ticket ticket, std::span<const int> descriptors) {
+  Parcel request;
+  request.words = {ticket};
   request.attach(descriptors);
+  rouse();
   // The zygote may itself be waiting to send.
   while (sendmsg(socket_.get(), &request.header, MSG_DONTWAIT | MSG_NOSIGNAL) < 0 &&
          (errno == EAGAIN || errno == ETOOMANYREFS)) {
+    rouse();
     pollfd ready{socket_.get(), POLLIN, 0};
     if (poll(&ready, 1, 1) > 0 && !receive()) return;
   }
@@ -350,9 +318,10 @@ void Zygote::ask(Ticket ticket, size_t evaluators, std::span<const int> descript
 
 // Returns false if the zygote has died.
 bool Zygote::receive() {
-  News news;
-  const ssize_t bytes = recv(socket_.get(), &news, sizeof news, MSG_DONTWAIT);
-  if (bytes > 0) news_.push_back(news);
+  Parcel news;
+  const ssize_t bytes = recvmsg(socket_.get(), &news.header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  const auto [ticket, kind, number] = news.words;
+  if (bytes > 0) news_.push_back({ticket, kind, number, std::move(news.detach()[0])});
   return bytes > 0 || (bytes < 0 && errno == EAGAIN);
 }
 
@@ -360,7 +329,7 @@ std::optional<News> Zygote::take_news() {
   if (news_.empty() && !receive())
     throw std::system_error(ECHILD, std::system_category(), "the process that starts workers has died");
   if (news_.empty()) return std::nullopt;
-  const News news = news_.front();
+  News news = std::move(news_.front());
   news_.pop_front();
   return news;
 }

@@ -1,6 +1,6 @@
 // The process that forks a node's workers. It is itself forked before the node reads the cluster's key, so no
-// worker has ever held that. It confines each worker before that runs, keeps its CloneGate, and ends them
-// all with the node. One thread.
+// worker has ever held that. It confines each worker before that runs, and ends them all with the node. A
+// worker that runs needs nothing from it. One thread.
 //
 // A worker leads a group of processes that none of its children can leave. It stays a zombie until end(), so
 // its id names no other process meanwhile.
@@ -23,12 +23,13 @@ class Zygote {
   using Ticket = uint64_t;
 
   struct News {
-    // After kForked, the worker may have children.
-    enum class Kind : uint8_t { kStarted, kRefused, kExited, kSignalled, kForked };
+    // After kUngated, the worker may have children at any time.
+    enum class Kind : uint8_t { kStarted, kRefused, kExited, kSignalled, kGated, kUngated };
 
     Ticket ticket = 0;
     Kind kind{};
-    int number = 0;  // The process's id, errno, the exit code or the signal.
+    int number = 0;   // The process's id, errno, the exit code or the signal.
+    Descriptor gate;  // With kGated, unless this process had no room for it: see CloneGate.
   };
 
   // The process must have one thread, and no secret. Throws Error.
@@ -41,9 +42,11 @@ class Zygote {
   void await_readiness();
   // To `log`, it writes lines that begin with their level. The rest are as for worker::run_worker().
   Ticket start(const Descriptor& memory, const Descriptor& bell, const Descriptor& log,
-               const Descriptor& disk, size_t evaluators);
+               const Descriptor& disk);
   // Kills the worker and its children.
   void end(Ticket ticket);
+  // In case somebody has stopped it.
+  void rouse() const;
   // Throws std::system_error if the zygote has died.
   std::optional<News> take_news();
   [[nodiscard]] bool holds_news() const { return !news_.empty(); }
@@ -52,7 +55,7 @@ class Zygote {
   [[nodiscard]] const Descriptor& descriptor() const { return socket_; }
 
  private:
-  void ask(Ticket ticket, size_t evaluators, std::span<const int> descriptors);
+  void ask(Ticket ticket, std::span<const int> descriptors);
   bool receive();
 
   Descriptor socket_;

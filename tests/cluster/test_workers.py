@@ -192,18 +192,6 @@ def test_a_node_ends_when_its_zygote_does(make_cluster):
     assert "the process that starts workers has died" in cluster.log("node0")
 
 
-def test_a_node_whose_zygote_is_stopped_ends_and_its_jobs_lose_no_time(make_cluster, program):
-    cluster = make_cluster(1, "--node-memory=256M")
-    node = cluster.members()["node0"]["pid"]
-    source = program("main = print 7\n")
-    assert cluster.ok("run", "--time-limit=100", source) == "7\n"
-    os.kill(*children_of(node), signal.SIGSTOP)
-    job = cluster.submit("--time-limit=4", source)
-    wait_for(lambda: not is_running(node), "the node to end", seconds=30)
-    cluster.restart("node0")
-    assert cluster.ok("result", "--wait", job) == "7\n"
-
-
 def test_workers_end_with_their_node(make_cluster):
     cluster = make_cluster(1)
     cluster.submit("--time-limit=100", *ENDLESS)
