@@ -1,5 +1,7 @@
 #include "net/frames.h"
 
+#include "base/memory_reserve.h"
+
 namespace lazuli::net {
 namespace {
 
@@ -117,12 +119,12 @@ void FrameReader::begin_frame() {
   switch (kind_) {
     case FrameKind::kHello:
     case FrameKind::kUrgent:
-      body_.reserve(remaining_ = size);
+      make_room_for_message(body_, remaining_ = size);
       return;
     case FrameKind::kBulkStart:
       if (bulk_remaining_ > 0) break;
       bulk_channel_ = channel_;
-      bulk_.reserve(bulk_remaining_ = size);
+      make_room_for_message(bulk_, bulk_remaining_ = size);
       return;
     case FrameKind::kBulkPart:
       if (size == 0 || size > bulk_remaining_) break;

@@ -4,7 +4,8 @@
 //
 // A node never joins the same run twice, because its old addresses would name new objects.
 //
-// A malformed message only costs its link. Any other exception ends the process.
+// A malformed message only costs its link. Any other exception ends the process, so no allocation may
+// fail: see base/memory_reserve.h.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>

@@ -12,6 +12,7 @@
 
 #include "base/freed_pages.h"
 #include "base/memory.h"
+#include "base/memory_reserve.h"
 #include "net/stop_signals.h"
 #include "node/crash_record.h"
 #include "node/node.h"
@@ -21,6 +22,7 @@ namespace lazuli::node {
 namespace {
 
 constexpr size_t kKeptMessageBytes = size_t{8} << 20;
+constexpr size_t kReserveBytes = size_t{32} << 20;
 constexpr Duration kDrainTime = 2s;
 constexpr Duration kLastSnapshotTime = 25s;
 constexpr Duration kFarewellTime = 200ms;
@@ -135,6 +137,8 @@ NodeCounters counters_of(const Node& node) {
 
 void run_node(const NodeOptions& options, Zygote& zygote) {
   keep_freed_pages(kKeptMessageBytes);
+  MemoryReserve::keep(kReserveBytes, net::StopSignals::is_raised);
+  MemoryReserve::share_with_threads();
   WorkerProcesses workers(zygote, net::kServerStuckAfter, options.data_dir);
   const auto transport = net::SocketTransport::open({.credential = options.config.credential,
                                                      .listen = options.listen,

@@ -11,6 +11,7 @@
 
 #include "base/disk.h"
 #include "base/memory.h"
+#include "base/memory_reserve.h"
 
 namespace lazuli::node {
 namespace {
@@ -126,6 +127,10 @@ void WorkerProcess::condemn(std::string cause) {
   if (!death_) death_ = {Death::Kind::kCrashed, std::move(cause)};
 }
 
+void WorkerProcess::end_for_want_of_memory() {
+  if (!death_) death_ = {Death::Kind::kKilled, "was ended because the system gives its node no more memory"};
+}
+
 void WorkerProcess::order(const wire::Order& order, Time now) {
   if (order.has_start()) {
     ticket_ = shop_.zygote_.start(std::exchange(memory_, {}), bell_, std::exchange(log_end_, {}),
@@ -154,12 +159,14 @@ Time WorkerProcess::serve(Time& now) {
   if (death_) return kNever;
   try {
     exchange();
+  } catch (const NoMemory&) {
+    end_for_want_of_memory();
   } catch (const Error& error) {
     condemn(fmt::format("broke the rules of its node: {}", error.what()));
   }
   shop_.escort_.step(now);
   if (now >= next_look_) look(now);
-  if (resident_bytes_ + writer_.backlog_bytes() + reader_.held_bytes() > most_bytes_)
+  if (resident_bytes_ + letter_bytes() > most_bytes_)
     condemn(fmt::format("took more than {} MB of memory", most_bytes_ / 1'000'000));
   if (!death_) death_ = last_news_;
   return relay_.is_congested() ? now + kCongestionInterval : next_look_;

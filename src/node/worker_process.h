@@ -34,6 +34,10 @@ class WorkerProcess : public WorkerLink {
   [[nodiscard]] Duration processor_time() const override;
   void set_suspended(bool is_suspended) override;
   [[nodiscard]] size_t resident_bytes() const;
+  // Of the node's own memory.
+  [[nodiscard]] size_t letter_bytes() const { return writer_.backlog_bytes() + reader_.held_bytes(); }
+  // Through no fault of its job's.
+  void end_for_want_of_memory();
 
   void on_news(Zygote::News news);
   void on_gate(uint32_t events);

@@ -1,7 +1,12 @@
 #include "node/worker_processes.h"
 
-#include <array>
+#include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/memory_reserve.h"
 #include "net/watchdog.h"
 #include "node/worker_process.h"
 
@@ -41,6 +46,7 @@ WorkerProcesses::WorkerProcesses(Zygote& zygote, Duration patience, std::filesys
 std::unique_ptr<WorkerLink> WorkerProcesses::hire(Relay& relay, std::string name, size_t most_bytes,
                                                   size_t disk_bytes) {
   try {
+    if (lacks_memory_) throw Error("the system gives its node no more memory");
     return std::make_unique<WorkerProcess>(*this, relay, std::move(name), most_bytes, disk_bytes);
   } catch (const Error& error) {
     return std::make_unique<Unborn>(fmt::format("could not start: {}", error.what()));
@@ -53,7 +59,22 @@ size_t WorkerProcesses::resident_bytes() const {
   return bytes;
 }
 
+void WorkerProcesses::look_after_reserve() {
+  constexpr double kMostSpent = 0.5;
+  constexpr Duration kComplaintInterval = 60s;
+  const double spent = MemoryReserve::refill();
+  lacks_memory_ = spent > 0;
+  if (lacks_memory_ && now() >= next_complaint_) {
+    next_complaint_ = now() + kComplaintInterval;
+    spdlog::warn("the system gives this node no more memory, so it starts no workers meanwhile");
+  }
+  if (spent <= kMostSpent || workers_.empty()) return;
+  const auto bytes_of = [](const auto& entry) { return entry.second->letter_bytes(); };
+  std::ranges::max_element(workers_, {}, bytes_of)->second->end_for_want_of_memory();
+}
+
 void WorkerProcesses::poll() {
+  look_after_reserve();
   std::array<epoll_event, 64> buffer;
   bool has_news = zygote_.holds_news();
   for (const epoll_event& event : poller_.wait(buffer, 0)) {

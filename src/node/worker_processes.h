@@ -31,6 +31,8 @@ class WorkerProcesses : public Workshop {
  private:
   friend class WorkerProcess;
 
+  void look_after_reserve();
+
   Zygote& zygote_;
   std::filesystem::path disk_folder_;
   Duration patience_;
@@ -40,6 +42,8 @@ class WorkerProcesses : public Workshop {
   net::Poller poller_;
   net::Poller gates_;
   std::map<Zygote::Ticket, WorkerProcess*> workers_;
+  bool lacks_memory_ = false;
+  Time next_complaint_;  // Of that.
 };
 
 }  // namespace lazuli::node

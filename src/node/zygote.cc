@@ -16,6 +16,7 @@
 #include <map>
 
 #include "base/error.h"
+#include "base/memory_reserve.h"
 #include "base/sandbox.h"
 #include "net/socket.h"
 #include "node/clone_gate.h"
@@ -33,6 +34,7 @@ constexpr size_t kDescriptors = 4;
 constexpr size_t kMostReasonBytes = 512;
 // Of a worker. Each pipe can hold some of the kernel's memory.
 constexpr rlim_t kMostOpenFiles = 1024;
+constexpr size_t kReserveBytes = size_t{1} << 20;
 constexpr char kHasGates = '+';
 
 struct Parcel {
@@ -171,7 +173,13 @@ class Spawner {
       constexpr std::string_view kFirstToGo = "1000";
       std::ignore = write(Descriptor(open("/proc/self/oom_score_adj", O_WRONLY | O_CLOEXEC)).get(),
                           kFirstToGo.data(), kFirstToGo.size());
-      worker::SharedMemory shared(memory);
+      std::optional<worker::SharedMemory> shared;
+      try {
+        shared.emplace(memory);
+      } catch (const Error&) {
+        tell({ticket, News::Kind::kRefused, ENOMEM});
+        return;
+      }
       if (has_gates_) hand_over_gate(ticket);
       const Descriptor own_bell(dup2(bell.get(), STDIN_FILENO));
       dup2(log.get(), STDOUT_FILENO);
@@ -186,7 +194,8 @@ class Spawner {
       constexpr rlimit kFiles{kMostOpenFiles, kMostOpenFiles};
       setrlimit(RLIMIT_NOFILE, &kFiles);
       sandbox_.enter();
-      worker::run_worker(shared, own_bell, std::move(own_disk));
+      MemoryReserve::forgo();
+      worker::run_worker(*shared, own_bell, std::move(own_disk));
     });
     if (pid < 0) {
       tell({ticket, News::Kind::kRefused, errno});
@@ -250,6 +259,8 @@ void be_zygote(const Descriptor& inherited_socket, spdlog::level::level_enum log
   logger->set_pattern("%l %v", spdlog::pattern_time_type::utc);
   logger->set_level(log_level);
   spdlog::set_default_logger(std::move(logger));
+  static const pid_t kNode = getppid();
+  MemoryReserve::keep(kReserveBytes, [] { return getppid() != kNode; });
 
   std::optional<Spawner> spawner;
   std::string greeting = " ";

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/memory_reserve.h"
 
 namespace lazuli::worker {
 namespace {
@@ -94,7 +95,7 @@ std::optional<Letter> LetterReader::take() {
         label.bytes > most_bytes)
       throw Error("a letter has a senseless label");
     letter_ = {label};
-    letter_->body.reserve(label.bytes + kSpareBytes);
+    make_room_for_message(letter_->body, label.bytes + kSpareBytes);
   }
   read(letter_->label.bytes, letter_->body);
   return letter_->body.size() < letter_->label.bytes ? std::nullopt : std::exchange(letter_, std::nullopt);

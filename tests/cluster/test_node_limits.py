@@ -1,10 +1,13 @@
 """A node at one of the system's limits refuses work, and lives."""
 
 import os
+import re
 import resource
 
-from harness import EXAMPLES, is_running, wait_for
+from harness import ENDLESS, EXAMPLES, children_of, is_running, wait_for, workers_of
 from test_snapshots import HOLDING, await_snapshot
+
+ARGUMENTS = "import System.Environment\nmain = getArgs >>= print . length . concat\n"
 
 
 def test_a_node_that_has_joined_needs_no_further_thread(make_cluster, program):
@@ -33,3 +36,32 @@ def test_a_node_that_runs_out_of_descriptors_says_so_and_goes_on_later(make_clus
     resource.prlimit(node, resource.RLIMIT_NOFILE, (soft, hard))
     assert cluster.ok("result", "--wait", new) == "150\n"
     assert await_snapshot(cluster, old, count=cluster.status(old)["stats"]["snapshots"] + 2)["stats"]["later_runs"] == 0
+
+
+def limit_addresses(pid, count):
+    resource.prlimit(pid, resource.RLIMIT_AS, (count, resource.RLIM_INFINITY))
+
+
+def test_a_node_that_is_refused_memory_says_so_and_goes_on_later(make_cluster, program):
+    cluster = make_cluster(1, "--threads=2", "--node-memory=256M")
+    node = cluster.members()["node0"]["pid"]
+    old = cluster.submit("--user=ada", "--time-limit=150", *ENDLESS)
+    worker, = wait_for(lambda: workers_of(node), "a worker")
+    limit_addresses(node, 0)
+    new = cluster.submit("--user=bob", "--time-limit=150", program(ARGUMENTS), "--", *8 * [100_000 * "x"])
+    wait_for(lambda: not is_running(node) or re.search("could not start: .*memory", cluster.log("node0")), "a refusal")
+    assert is_running(node), cluster.log("node0")
+    limit_addresses(node, resource.RLIM_INFINITY)
+    assert cluster.ok("result", "--wait", new) == "800000\n"
+    assert is_running(worker) and cluster.status(old)["stats"]["later_runs"] == 0
+
+
+def test_a_worker_for_which_the_zygote_is_refused_memory_has_not_crashed(make_cluster):
+    cluster = make_cluster(1, "--node-memory=256M")
+    zygote, = children_of(cluster.members()["node0"]["pid"])
+    limit_addresses(zygote, 0)
+    job = cluster.submit("--time-limit=150", EXAMPLES / "Parallel.hs", "--", 8, 2)
+    cause = wait_for(lambda: re.search(f"the worker of job {job} (.*)\n", cluster.log("node0")), "a refusal")[1]
+    limit_addresses(zygote, resource.RLIM_INFINITY)
+    assert cause == "could not start: Cannot allocate memory"
+    assert cluster.ok("result", "--wait", job) == "150\n"
