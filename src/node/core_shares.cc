@@ -16,6 +16,12 @@ constexpr Duration kLongestSuspension = 1s;
 
 }  // namespace
 
+void CoreShares::Turns::add(Duration lost, int64_t own_parts, int64_t parts) {
+  const Duration to_own = lost * own_parts / parts;
+  of_own_user += to_own;
+  of_other_users += lost - to_own;
+}
+
 void CoreShares::add(Key job, const std::string& user) {
   // The credit of a new job is counted from what the others have had by now.
   for (auto& [other, post] : posts_) bill(other, post);
@@ -107,21 +113,31 @@ void CoreShares::enforce_grant(Key job, Post& post, Time now) {
   } else if (!post.suspended_until && post.excess > kMostExcess * cores) {
     post.suspended_until =
         now + std::min(std::exchange(post.excess, {}) * (rivals + 1) / cores, kLongestSuspension);
+    post.rivals = post.own_rivals = 0;
+    for (const auto& [key, other] : posts_) {
+      if (key == job || !other.is_active) continue;
+      ++post.rivals;
+      if (other.user == post.user) ++post.own_rivals;
+    }
     post.worker->set_suspended(true);
   }
 }
 
 void CoreShares::note_turns(Duration time) {
-  if (!is_contended_) return;
-  const auto cores = static_cast<int64_t>(holders_.size());
+  if (!is_contended_ && next_release_ == kNever) return;
+  int64_t allotted = 0;
   std::map<std::string_view, int64_t> by_user;
-  for (const auto& [job, post] : posts_) by_user[post.user] += post.allotted;
+  for (const auto& [job, post] : posts_) {
+    allotted += post.allotted;
+    by_user[post.user] += post.allotted;
+  }
   for (auto& [job, post] : posts_) {
-    if (post.wanted <= post.allotted) continue;
-    const Duration lost = time * (post.wanted - post.allotted) / post.wanted;
-    const Duration to_own = lost * (by_user[post.user] - post.allotted) / (cores - post.allotted);
-    post.turns.of_own_user += to_own;
-    post.turns.of_other_users += lost - to_own;
+    if (post.suspended_until) {
+      post.turns.add(time, post.own_rivals, post.rivals);
+    } else if (post.wanted > post.allotted) {
+      post.turns.add(time * (post.wanted - post.allotted) / post.wanted, by_user[post.user] - post.allotted,
+                     allotted - post.allotted);
+    }
   }
 }
 
@@ -149,6 +165,7 @@ void CoreShares::publish() {
   active_ = static_cast<uint32_t>(
       std::ranges::count_if(posts_, [](const auto& one) { return one.second.wanted > 0; }));
   for (auto& [job, post] : posts_) {
+    post.is_active = post.wanted > 0;
     const bool is_short = post.allotted < post.wanted;
     post.least_wanted = !is_contended_ ? 0 : is_short ? std::max(post.allotted, 1U) : post.allotted;
     post.most_wanted = is_short ? holders_.size() : post.wanted + (post.wanted > 0 ? spare_ / active_ : 0);

@@ -29,6 +29,8 @@ class CoreShares {
 
   // For how long other jobs ran while one had work, as a mean over the cores that it wanted.
   struct Turns {
+    void add(Duration lost, int64_t own_parts, int64_t parts);
+
     Duration of_own_user{};
     Duration of_other_users{};
   };
@@ -54,6 +56,10 @@ class CoreShares {
     Duration idle{};    // What it has held and not used, and not yet paid for.
     Duration excess{};  // What it has lately used beyond its grant.
     std::optional<Time> suspended_until;
+    // The jobs for whose sake it was suspended, and those of them that are its user's.
+    uint32_t rivals = 0;
+    uint32_t own_rivals = 0;
+    bool is_active = false;  // It counts in active_.
     uint32_t wanted = 0;
     uint32_t allotted = 0;
     // As in worker::Grant, which the worker may overwrite.

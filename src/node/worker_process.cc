@@ -138,6 +138,9 @@ void WorkerProcess::order(const wire::Order& order, Time now) {
     evaluators_ = order.start().evaluators();
     shop_.workers_[ticket_] = this;
   }
+  // A late count would leave the time limit running at the rate from before the suspension.
+  if (order.has_count() && is_suspended_ && !order.count().wants_timelines())
+    return give_own_count(/*is_held_up=*/false);
   if (order.has_count()) count_asked_at_ = std::min(count_asked_at_, now);
   writer_.post({.body = order.SerializeAsString()});
 }
@@ -227,8 +230,11 @@ void WorkerProcess::count_in_its_place(Time now) {
   const bool is_out = pid_ == 0 || (!is_suspended_ && is_stopped(pid_));
   const bool is_silent =
       now >= count_asked_at_ + kMostUntoldTime && processor_time() >= told_time_ + kMostUntoldTime;
-  if (!is_out && !last_count_.is_held_up() && !is_silent) return;
-  last_count_.set_is_held_up(is_out);
+  if (is_out || last_count_.is_held_up() || is_silent || is_suspended_) give_own_count(is_out);
+}
+
+void WorkerProcess::give_own_count(bool is_held_up) {
+  last_count_.set_is_held_up(is_held_up);
   vouch_for(last_count_);
   *own_count_.emplace().mutable_counted() = last_count_;
 }

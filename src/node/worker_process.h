@@ -55,6 +55,7 @@ class WorkerProcess : public WorkerLink {
   void look_at_children(ProcessGroup& group, Time now);
   void await_birth(Time now);
   void count_in_its_place(Time now);
+  void give_own_count(bool is_held_up);
   void vouch_for(wire::Notice::Counted& counted);
   void condemn(std::string cause);
   [[nodiscard]] Death death_by(int signal) const;

@@ -160,6 +160,21 @@ TEST_F(Shares, ANarrowJobLosesAllTheTimeThatItWaits) {
   EXPECT_NEAR(seconds(shares_.take_turns(1).of_own_user), 7.5, 0.3);
 }
 
+TEST_F(Shares, ASuspensionIsTimeLostToTheJobsThatItIsFor) {
+  FakeWorker& job = add("ada", 1);
+  job.lawless = kCores;
+  for (const char* user : {"ada", "ada", "ada", "bob"}) add(user, 1);
+  double suspended = 0;
+  for (Duration time{}; time < 10s || job.is_suspended; time += kStep) {
+    run_for(kStep);
+    if (job.is_suspended) suspended += seconds(kStep);
+  }
+  ASSERT_GT(suspended, 3);
+  const CoreShares::Turns turns = shares_.take_turns(1);
+  EXPECT_NEAR(seconds(turns.of_own_user), 0.75 * suspended, 0.01);
+  EXPECT_NEAR(seconds(turns.of_other_users), 0.25 * suspended, 0.01);
+}
+
 TEST_F(Shares, AJobThatSleepsOnItsCoresPaysForThem) {
   add("ada", kCores).sleeps = true;
   const FakeWorker& other = add("bob", kCores);
