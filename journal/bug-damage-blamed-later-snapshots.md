@@ -12,6 +12,13 @@ A writer whose copy fails writes a whole part at once, and `snapshot_age_seconds
 
 **Cost.** An eighth of a job's files is read in each snapshot, which counts towards the interval. The kernel may answer from its cache, and so hide damage on the disk itself.
 
-**Still open.** A shared folder has one copy. If the root is lost before a check has found the damage, both snapshots go.
+**K7.** A shared folder had one copy. If the root was lost before a check had found the damage, both snapshots went. It now has every file twice, in two folders.
 
-**Tests.** `Damage.*` in `progress_test`. `Damage.ToABaseInTheSharedFolder*` shows what is open.
+| Option | Why not |
+| --- | --- |
+| Each snapshot builds only on the one that it replaces | As many bytes, but compressed twice in the pause, and damage still costs a snapshot |
+| The second copy goes to a partner's own disk | No node needs a disk, and all of them may go at once |
+
+That doubles the room that a job takes in the folder, and what its nodes write and check there. The pause is the same. Not timed.
+
+**Tests.** `Damage.*` in `progress_test`, and `VaultTest.ReadsPastDamageToEitherTwin*`.

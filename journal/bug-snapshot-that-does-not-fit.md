@@ -8,6 +8,12 @@ On record as K7. Partly open.
 
 **Fix.** Where nodes have disks, that bound is gone: a host loads up to 13/8 of its limit, and spills the rest.
 
-**Still open.** A part that is larger than every node, or parts that put over 13/8 on some host. The loader would have to spill as it goes, but nothing may be collected until all of a host's parts are joined. That was not tried.
+Beyond 13/8 the loader makes the bales itself (`snapshot/overflow.h`). The Baler could not do that, since it collects, and nothing may be collected until all of a host's parts are joined.
+A bale is then one frame of the part, so its objects are neighbours by address and not by pointers. A frame with over one way in for eight words is loaded as usual.
 
-**Tests.** `Restores.WhatNoNodeHasRoomForIsSpilled`, and `Restores.APartThatFitsNoNodeIsSplit`, which is expected to fail.
+**Cost.** Such a load expands each frame twice, on one thread. Other loads are as before. After 30 s with too few nodes, a job now goes on slowly on those, where it used to wait for more.
+
+**Still open.** A part that is larger than every node's memory and disk together, which by default is 2.75 times the memory. Its bales would have to go to other nodes before the run has begun. That was not tried.
+
+**Tests.** `Restores.WhatNoNodeHasRoomForIsSpilled`, `Restores.APartThatFitsNoNodesMemory*`, `Heaps.ThatAreSpilledAsTheyLoad*`, and seeds with `LAZULI_SWITCHES=+overflow`.
+`Restores.OneThatFitsNoNodesDiskEitherIsSplit` is expected to fail.

@@ -22,6 +22,8 @@ constexpr Duration kIntervalPerReplicaByte = 500ns;
 // Deposits cannot fill the nodes quite evenly.
 constexpr double kDepositSlack = 1.0 / 8;
 constexpr double kMostCrowdedShare = 15.0 / 16;
+// Of its memory, for a host whose disk is full. The rest is for the ways into what it has spilled.
+constexpr double kUnspilledShare = 3.0 / 4;
 
 // Started tasks cannot move, so even the smallest part weighs something.
 constexpr uint64_t kLeastPartWeight = uint64_t{64} << 20;
@@ -90,7 +92,8 @@ Duration patience_with_hosts(Duration work) { return patience_with_hindrances(wo
 Duration hindered_run_length(Duration so_far) { return std::clamp<Duration>(so_far / 2, 250ms, 15s); }
 
 Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint64_t> node_bytes,
-                      std::span<const size_t> homes, bool have_disks) {
+                      std::span<const size_t> homes, double disk_per_memory) {
+  const bool have_disks = disk_per_memory > 0;
   const size_t parts = part_bytes.size();
   const size_t nodes = node_bytes.size();
   std::vector<size_t> order(parts);
@@ -106,12 +109,18 @@ Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint
   Placement placement{.hosts = std::vector<size_t>(parts)};
   std::vector<uint64_t> loads(nodes);
   std::vector<uint64_t> weights(nodes);
+  const auto can_load = [&](size_t node, size_t part) {
+    const uint64_t load = loads[node] + part_bytes[part];
+    return (part_bytes[part] < node_bytes[node] && load < most_loaded_bytes(node_bytes[node])) ||
+           static_cast<double>(load) <
+               (kUnspilledShare + disk_per_memory) * static_cast<double>(node_bytes[node]);
+  };
   bool is_tight = false;
   bool is_overloaded = false;
   for (const size_t part : order) {
     const auto demerit = [&](size_t node) {
       const uint64_t load = loads[node] + part_bytes[part];
-      return std::tuple(load >= node_bytes[node], load > node_bytes[node] / 4 * 3,
+      return std::tuple(load >= node_bytes[node], load > node_bytes[node] / 4 * 3, !can_load(node, part),
                         load >= most_loaded_bytes(node_bytes[node]), weights[node], node != home_of(part));
     };
     size_t host = 0;
@@ -120,8 +129,7 @@ Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint
     }
     if (const std::optional<uint64_t> any = whim(); any && part > 0 && !std::get<1>(demerit(*any % nodes)))
       host = *any % nodes;
-    placement.fits = placement.fits && part_bytes[part] < node_bytes[host] &&
-                     loads[host] + part_bytes[part] < most_loaded_bytes(node_bytes[host]);
+    placement.fits = placement.fits && can_load(host, part);
     is_overloaded = is_overloaded || std::get<0>(demerit(host));
     is_tight = is_tight || std::get<1>(demerit(host));
     placement.hosts[part] = host;

@@ -69,6 +69,7 @@ Duration patience_with_hosts(Duration work);
 Duration hindered_run_length(Duration so_far);
 
 // A host may load more than its limit, since it deposits the excess on other nodes before any task runs.
+// Parts that come to more are spilled as they load.
 constexpr uint64_t most_loaded_bytes(uint64_t limit_bytes) { return limit_bytes + limit_bytes / 8 * 5; }
 
 struct Placement {
@@ -78,10 +79,10 @@ struct Placement {
   double crowded_share = 0;
   Duration wait{};  // For more nodes to join, after the last one has.
 };
-// Other things being equal, a part goes to its node in `homes`, if that is one. Nodes that `have_disks` can
-// spill what none has room for.
+// Other things being equal, a part goes to its node in `homes`, if that is one. Nodes can spill what none has
+// room for, up to `disk_per_memory` times their own size.
 Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint64_t> node_bytes,
-                      std::span<const size_t> homes = {}, bool have_disks = false);
+                      std::span<const size_t> homes = {}, double disk_per_memory = 0);
 
 struct Partnership {
   size_t wanted = 0;               // Copies, beside the writer's.

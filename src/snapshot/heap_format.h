@@ -26,6 +26,7 @@
 #include <span>
 #include <vector>
 
+#include "base/error.h"
 #include "code/abi.h"
 
 namespace lazuli::snapshot {
@@ -38,6 +39,28 @@ inline constexpr uint64_t kRemoteSlab = UINT32_MAX;
 inline constexpr uint64_t kNear = abi::kBlocksEnd + (uint64_t{1} << kGranuleShift);
 
 inline bool is_written_as_it_is(Value value) { return value.is_immediate() || value.bits < abi::kBlocksEnd; }
+
+// An object's *place* is how a pointer to it is written in another slab, but for the tag.
+inline uint64_t place_of(size_t slab, size_t words_before = 0) {
+  return (slab + 1) << 32 | words_before * sizeof(uint64_t);
+}
+
+// A field of the object at that place, as another slab would have it.
+inline uint64_t from_afar(uint64_t field, uint64_t place) {
+  return field >> 32 == 0 && !is_written_as_it_is({field}) ? place + field - kNear : field;
+}
+
+// Gives each small object of the slab at that place, with its own. Throws Error.
+template <typename Word>
+void for_each_object(std::span<Word> slab, uint64_t place, const auto& visit) {
+  while (!slab.empty()) {
+    const size_t words = Header{slab[0]}.words();
+    if (words > slab.size()) throw Error("a part of a snapshot is malformed");
+    visit(slab.first(words), place);
+    place += words * sizeof(uint64_t);
+    slab = slab.subspan(words);
+  }
+}
 
 struct SlabSize {
   size_t small_words = 0;

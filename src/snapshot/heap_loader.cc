@@ -8,6 +8,7 @@
 #include "machine/spill/bales.h"
 #include "policy/snapshots.h"
 #include "snapshot/heap_format.h"
+#include "snapshot/overflow.h"
 
 namespace lazuli::snapshot {
 namespace {
@@ -16,20 +17,22 @@ class HeapLoader {
  public:
   HeapLoader(machine::Machine& machine, Input& in) : machine_(machine), in_(in) {}
 
-  LoadedHeap load() {
-    ByteReader index(in_.read_sized());
-    allocate_slabs(index);
-    loaded_.stand_ins.resize(index.varint());
-    for (Value& stand_in : loaded_.stand_ins) {
-      stand_in = machine_.make_remote(0, 1, kStandInSubkind);
-      stand_in.raw(0) = 0;  // No placeholder's id.
-    }
-    read_tasks(index);
-    read_cells(index);
-    loaded_.values.resize(index.count());
-    for (Value& value : loaded_.values) value = decode(index.word());
+  LoadedHeap load(bool spills) {
+    read_index(ByteReader(in_.read_sized()));
     const std::vector<FramePlan> frames = plan_frames(sizes_);
-    in_.read_frames(frames.size(), [&](size_t number, Words words) { read_frame(frames[number], words); });
+    slabs_.resize(2 * sizes_.size());
+    if (spills) survey(frames);
+    for (size_t number = 0; number < frames.size(); ++number) make_room_for(frames[number], number);
+    for_each_root([&](uint64_t& bits) { bits = decode(bits).bits; });
+    for (auto& [old_id, task] : tasks_) loaded_.tasks[old_id] = machine_.restore(std::move(task));
+    machine_.cells().restore(cells_);
+    in_.read_frames(frames.size(), [&](size_t number, Words words) {
+      read_frame(frames[number], checked(frames[number], words));
+    });
+    if (overflow_) {
+      for (const auto& [words, place, is_tag] : overflow_->unlinked())
+        is_tag ? link(words.subspan(2), place) : link_objects(words, place);
+    }
     for (Value* field : young_fields_) heap_.write(*field, *field);
     read_spilled();
     return std::move(loaded_);
@@ -42,14 +45,58 @@ class HeapLoader {
       throw heap::OutOfMemory("it needs more than the node's {} MiB", heap_.limit_bytes() >> 20);
   }
 
-  void allocate_slabs(ByteReader& index) {
+  void read_index(ByteReader index) {
     sizes_.resize(index.count());
     for (SlabSize& size : sizes_) {
       size.small_words = index.varint();
       const uint64_t large = index.varint();
       size.large_words = large / 2;
       size.is_bytes = large % 2 == 1;
-      for (const size_t words : {size.small_words, size.large_words}) slabs_.push_back(allocate(words));
+    }
+    loaded_.stand_ins.resize(index.varint());
+    for (Value& stand_in : loaded_.stand_ins) {
+      stand_in = machine_.make_remote(0, 1, kStandInSubkind);
+      stand_in.raw(0) = 0;  // No placeholder's id.
+    }
+    read_tasks(index);
+    cells_.last_let_go = static_cast<int64_t>(index.varint());
+    for (size_t count = index.count(); count > 0; --count)
+      cells_.entries.push_back({static_cast<int64_t>(index.varint()), {index.word()}, {index.word()}});
+    loaded_.values.resize(index.count());
+    for (Value& value : loaded_.values) value = {index.word()};
+  }
+
+  // Each pointer from outside the heap.
+  void for_each_root(const auto& visit) {
+    for (auto& [old_id, task] : tasks_) task.for_each_value(visit);
+    for (machine::Cells::Entry& entry : cells_.entries) {
+      visit(entry.cell.bits);
+      visit(entry.region.bits);
+    }
+    for (Value& value : loaded_.values) visit(value.bits);
+  }
+
+  static Words checked(const FramePlan& frame, Words words) {
+    if (words.size() != frame.words) throw Error("a part of a snapshot is malformed");
+    return words;
+  }
+
+  void survey(std::span<const FramePlan> frames) {
+    Overflow& overflow = overflow_.emplace(machine_, sizes_);
+    for_each_root([&](uint64_t bits) { overflow.hold(bits); });
+    for (size_t number = 0; const FramePlan& frame : frames)
+      overflow.survey(frame, checked(frame, in_.read_ahead(number++, /*is_needed_again=*/true)));
+  }
+
+  void make_room_for(const FramePlan& frame, size_t number) {
+    if (overflow_ && overflow_->wants(frame)) {
+      check_room(frame.offset ? sizes_[frame.slab].large_words : 0);
+      overflow_->take(frame, checked(frame, in_.read_ahead(number, /*is_needed_again=*/false)));
+    } else if (frame.offset == 0) {
+      slabs_[2 * frame.slab + 1] = allocate(sizes_[frame.slab].large_words);
+    } else if (!frame.offset) {
+      for (size_t slab = frame.slab; slab < frame.slab + kTractSlabs; ++slab)
+        slabs_.at(2 * slab) = allocate(sizes_.at(slab).small_words);
     }
   }
 
@@ -64,10 +111,11 @@ class HeapLoader {
     if (is_written_as_it_is(Value{bits})) return {bits};
     const auto offset = static_cast<uint32_t>(bits);
     if (bits >> 32 == kRemoteSlab) return loaded_.stand_ins.at(offset / sizeof(uint64_t));
-    const size_t number = 2 * ((bits >> 32) - 1);
-    const std::span<uint64_t> small = slabs_.at(number);
-    if (offset < small.size_bytes()) return {reinterpret_cast<uint64_t>(small.data()) + offset};
-    return {reinterpret_cast<uint64_t>(slabs_.at(number + 1).data()) + Value{bits}.tag()};
+    const size_t number = (bits >> 32) - 1;
+    const bool is_small = offset < sizes_.at(number).small_words * sizeof(uint64_t);
+    const std::span<uint64_t> slab = slabs_[2 * number + (is_small ? 0 : 1)];
+    if (slab.empty() && overflow_) return overflow_->find(bits);
+    return {reinterpret_cast<uint64_t>(slab.data()) + (is_small ? offset : Value{bits}.tag())};
   }
 
   void read_tasks(ByteReader& index) {
@@ -81,17 +129,8 @@ class HeapLoader {
       const std::string_view stack = index.sized();
       task.stack.resize(stack.size() / sizeof(uint64_t));
       std::memcpy(task.stack.data(), stack.data(), task.stack.size() * sizeof(uint64_t));
-      task.for_each_value([&](uint64_t& bits) { bits = decode(bits).bits; });
-      loaded_.tasks[old_id] = machine_.restore(std::move(task));
+      tasks_.emplace_back(old_id, std::move(task));
     }
-  }
-
-  void read_cells(ByteReader& index) {
-    machine::Cells::Saved cells{.last_let_go = static_cast<int64_t>(index.varint())};
-    for (size_t count = index.count(); count > 0; --count)
-      cells.entries.push_back(
-          {static_cast<int64_t>(index.varint()), decode(index.word()), decode(index.word())});
-    machine_.cells().restore(cells);
   }
 
   void read_spilled() {
@@ -106,7 +145,6 @@ class HeapLoader {
 
   // On any thread, as are the next two.
   void read_frame(const FramePlan& frame, Words words) {
-    if (words.size() != frame.words) throw Error("a part of a snapshot is malformed");
     if (frame.offset) {
       const std::span to = slabs_[2 * frame.slab + 1].subspan(*frame.offset, words.size());
       std::ranges::copy(words, to.begin());
@@ -117,30 +155,28 @@ class HeapLoader {
       const std::span slab = slabs_[2 * number];
       std::ranges::copy(words.first(slab.size()), slab.begin());
       words = words.subspan(slab.size());
-      link_objects(slab, (number + 1) << 32);
+      link_objects(slab, place_of(number));
     }
   }
 
-  // `place` is how a pointer to the first of them is written in another slab.
+  // `place` is that of the first of them.
   void link_objects(std::span<uint64_t> slab, uint64_t place) {
-    while (!slab.empty()) {
-      const Header header{slab[0]};
-      if (header.words() > slab.size()) throw Error("a part of a snapshot is malformed");
-      if (header.is_blackhole()) slab[0] += (uint64_t{loaded_.tasks.at(header.task())} - header.task()) << 32;
+    for_each_object(slab, place, [&](std::span<uint64_t> object, uint64_t own_place) {
+      const Header header{object[0]};
+      if (header.is_blackhole())
+        object[0] += (uint64_t{loaded_.tasks.at(header.task())} - header.task()) << 32;
       if (machine::is_spilled(header)) {
         const std::scoped_lock lock(mutex_);
-        (header == machine::kReceipt ? receipts_ : bale_entries_).push_back(Value::of(slab.data()));
+        (header == machine::kReceipt ? receipts_ : bale_entries_).push_back(Value::of(object.data()));
       }
-      link(slab.subspan(1, header.pointer_count()), place);
-      place += header.words() * sizeof(uint64_t);
-      slab = slab.subspan(header.words());
-    }
+      link(object.subspan(1, header.pointer_count()), own_place);
+    });
   }
 
   void link(std::span<uint64_t> fields, uint64_t place) {
     for (uint64_t& field : fields) {
       if (is_written_as_it_is(Value{field})) continue;
-      field = decode(field >> 32 == 0 ? place + field - kNear : field).bits;
+      field = decode(from_afar(field, place)).bits;
       if (!heap_.is_young(Value{field})) continue;
       const std::scoped_lock lock(mutex_);
       young_fields_.push_back(reinterpret_cast<Value*>(&field));
@@ -154,6 +190,9 @@ class HeapLoader {
   std::vector<Value*> young_fields_;
   std::vector<SlabSize> sizes_;
   std::vector<std::span<uint64_t>> slabs_;  // The small objects of each, and then its large one.
+  std::optional<Overflow> overflow_;        // It has what those lack.
+  std::vector<std::pair<machine::TaskId, machine::SavedTask>> tasks_;
+  machine::Cells::Saved cells_;
   std::vector<Value> receipts_;
   std::vector<Value> bale_entries_;
   LoadedHeap loaded_;
@@ -161,9 +200,9 @@ class HeapLoader {
 
 }  // namespace
 
-LoadedHeap load_heap(machine::Machine& machine, Input& in) {
+LoadedHeap load_heap(machine::Machine& machine, Input& in, bool spills) {
   try {
-    return HeapLoader(machine, in).load();
+    return HeapLoader(machine, in).load(spills);
   } catch (const std::out_of_range&) {
     throw Error("a part of a snapshot is malformed");
   }

@@ -21,6 +21,7 @@ struct LoadedHeap {
 };
 
 // With the evaluators stopped. It never collects. If it throws Error, the machine must not run again.
-LoadedHeap load_heap(machine::Machine& machine, Input& in);
+// For `spills`, see Note [Overflow].
+LoadedHeap load_heap(machine::Machine& machine, Input& in, bool spills);
 
 }  // namespace lazuli::snapshot

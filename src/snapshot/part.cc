@@ -79,7 +79,7 @@ wire::Summary write_part(const Run& run, const Extras& extras, Catalogue catalog
   return summary;
 }
 
-std::string load_part(const Run& run, Stock& stock, graph::CrossingsJoiner& joiner, Time now) {
+std::string load_part(const Run& run, Stock& stock, bool spills, graph::CrossingsJoiner& joiner, Time now) {
   Input in(stock, run.threads());
   if (in.read_sized() != run.fingerprint.view())
     throw Error("it was written by another release, or with other code");
@@ -87,7 +87,7 @@ std::string load_part(const Run& run, Stock& stock, graph::CrossingsJoiner& join
   std::string log(in.read_sized());
   const std::string_view work = in.read_sized();
   const std::string_view crossings = in.read_sized();
-  const LoadedHeap heap = load_heap(run.machine, in);
+  const LoadedHeap heap = load_heap(run.machine, in, spills);
   in.finish();
   run.machine.board().hear(board);
   joiner.add_part(crossings, heap.values, heap.stand_ins);

@@ -45,7 +45,7 @@ struct Extras {
 // It changes nothing that a task or another node could see. Throws Error.
 wire::Summary write_part(const Run& run, const Extras& extras, Catalogue catalogue, const Sink& sink);
 
-// Returns the log. It never collects. If it throws Error, the machine must not run again.
-std::string load_part(const Run& run, Stock& stock, graph::CrossingsJoiner& joiner, Time now);
+// Returns the log. Otherwise it is like load_heap().
+std::string load_part(const Run& run, Stock& stock, bool spills, graph::CrossingsJoiner& joiner, Time now);
 
 }  // namespace lazuli::snapshot

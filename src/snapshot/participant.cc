@@ -4,7 +4,9 @@
 
 #include <cstring>
 
+#include "base/switch.h"
 #include "policy/slow_root.h"
+#include "policy/snapshots.h"
 
 #include "machine/spill/bales.h"
 
@@ -24,6 +26,10 @@ constexpr size_t kMostPauseBytesPerThread = size_t{2} << 30;
 constexpr std::string_view kRunMark = "\x85\x7d";
 constexpr std::string_view kOwnMark = "\x8d\x7d";
 constexpr size_t kStampBytes = kRunMark.size() + sizeof(uint32_t);
+
+// Every host spills its parts as it loads them, so that small programs reach that code. It is off because it
+// slows a restore. Turn it on in tests: journal/bug-snapshot-that-does-not-fit.md.
+const Switch kOverflow{"overflow", false};
 
 void spin_for_a_probe() {
   for (const Time end = now() + policy::SlowRoot::kProbeLength; now() < end;) {
@@ -113,8 +119,10 @@ void Participant::begin(const wire::Begin& order, Time now) {
                         stamp(bytes, /*is_own=*/true);
                         host_.send_stamped(to, std::move(bytes));
                       });
+      const bool spills =
+          kOverflow || order.heap_bytes() >= policy::most_loaded_bytes(run_.machine.heap().limit_bytes());
       std::string log;
-      for (Stock& part : std::exchange(parts_, {})) log += load_part(run_, part, *joiner_, now);
+      for (Stock& part : std::exchange(parts_, {})) log += load_part(run_, part, spills, *joiner_, now);
       joiner_->join_here();
       host_.on_restored(log);
     } catch (const Error& error) {

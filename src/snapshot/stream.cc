@@ -91,12 +91,21 @@ Words Input::expand(size_t number, Expander& expander) {
 
 void Input::read_frames(size_t count, const Use& use) {
   for_each_frame<Expander>(count, threads_, [&](size_t number, Expander& expander) {
-    use(number, expand(frames_read_ + number, expander));
+    const size_t index = frames_read_ + number;
+    if (index >= frames_.size() || frames_[index] != nullptr) use(number, expand(index, expander));
   });
   frames_read_ += count;
 }
 
 Words Input::read_frame() { return expand(frames_read_++, expander_); }
+
+Words Input::read_ahead(size_t frames, bool is_needed_again) {
+  const size_t index = frames_read_ + frames;
+  if (is_needed_again && index < frames_.size()) ++frames_[index]->uses;
+  const Words words = expand(index, expander_);
+  if (!is_needed_again) frames_[index] = nullptr;
+  return words;
+}
 
 void Input::finish() const {
   if (!sections_.done() || frames_read_ < frames_.size()) throw Error("a part of a snapshot is too long");

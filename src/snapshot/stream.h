@@ -59,8 +59,10 @@ class Input {
 
   std::string_view read_sized() { return sections_.sized(); }
   void read_frames(size_t count, const Use& use);
-  // It is valid until the next call.
+  // These two are valid until the next call.
   Words read_frame();
+  // The frame that is so many after the next. Unless `is_needed_again`, read_frames() then passes it over.
+  Words read_ahead(size_t frames, bool is_needed_again);
   // Checks that nothing is left.
   void finish() const;
 

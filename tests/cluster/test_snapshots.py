@@ -355,7 +355,7 @@ def test_a_link_in_the_folder_does_not_lead_a_node_to_other_files(make_cluster, 
     (home := tmp_path / "home").mkdir()
     (home / ".profile").touch()
     cluster.pause("node0")
-    folder, = cluster.folder.glob("snapshots/*/*")
+    folder, _ = sorted(cluster.folder.glob("snapshots/*/*"))
     folder.rename(tmp_path / "moved")
     folder.symlink_to(home)
     cluster.resume("node0")

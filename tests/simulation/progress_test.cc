@@ -198,14 +198,24 @@ TEST(Restores, WhatNoNodeHasRoomForIsSpilled) {
   expect_no_loss(site, 10min);
 }
 
-TEST(Restores, APartThatFitsNoNodeIsSplit) {
-  const Program program = shelves(32);
+// One large node gives way to six that each have 8 MiB of memory and 16 of disk.
+double lost_seconds_on_smaller_nodes(size_t part_mib) {
+  const Program program = shelves(2 * part_mib);
   SnapshotSite site(program, {.nodes = 1, .is_shared = true, .adjust = small_from(1)});
-  ASSERT_TRUE(site.await_heap_of(size_t{15} << 20));
+  EXPECT_TRUE(site.await_heap_of((part_mib - 1) << 20));
   site.kill_root();
   for (size_t node = 1; node <= 6; ++node) site.start_node(node);
-  ASSERT_TRUE(site.await_commits(1, 10min));
-  KNOWN_BUG(EXPECT_EQ(site.lost_seconds(), 0), "lost_seconds");
+  EXPECT_TRUE(site.await_commits(1, 10min));
+  return site.lost_seconds();
+}
+
+TEST(Restores, APartThatFitsNoNodesMemoryIsSpilledAsItLoads) {
+  EXPECT_EQ(lost_seconds_on_smaller_nodes(16), 0);
+}
+
+TEST(Restores, OneThatFitsNoNodesDiskEitherIsSplit) {
+  const double lost_seconds = lost_seconds_on_smaller_nodes(24);
+  KNOWN_BUG(EXPECT_EQ(lost_seconds, 0), "lost_seconds");
 }
 
 void expect_no_loss_in_drains(SnapshotSite& site) {
@@ -223,7 +233,7 @@ TEST(Damage, PutsNoBlameOnLaterSnapshots) {
   SnapshotSite site(long_sparks(), {.is_shared = true});
   ASSERT_TRUE(site.await_commits(5));
   site.kill_all();
-  fs::remove(site.files().back());
+  for (const fs::path& file : site.copies_of(site.files().back())) fs::remove(file);
   site.start_all();
   expect_no_loss_in_drains(site);
 }
@@ -258,21 +268,23 @@ TEST(Damage, ABaseWithAFlippedBitIsWrittenAgain) {
     site.start_all();
     ASSERT_TRUE(site.await_commits(3, 5min));
     const std::vector<fs::path> files = site.files();
-    ASSERT_EQ(std::ranges::count_if(files, is_base), 1);
-    flip_bit(*std::ranges::find_if(files, is_base), offset);
+    ASSERT_EQ(std::ranges::count_if(files, is_base), 2);
+    for (const fs::path& file : site.copies_of(*std::ranges::find_if(files, is_base))) flip_bit(file, offset);
     ASSERT_TRUE(site.await_commits(node::kTurnsToCheckAll, 5min));
     site.start_all();
     expect_no_loss(site, 5min);
   }
 }
 
-TEST(Damage, ToABaseInTheSharedFolderJustBeforeADeathLeavesOneSnapshot) {
-  SnapshotSite site(long_sparks(), {.nodes = 1, .is_shared = true});
-  ASSERT_TRUE(site.await_commits(10));
-  flip_bit(site.files().front(), 200);
-  site.start_all();
-  ASSERT_TRUE(site.await_commits(1));
-  KNOWN_BUG(EXPECT_TRUE(site.root_job()->spec().has_restore()), "has_restore");
+TEST(Damage, ToABaseInTheSharedFolderJustBeforeADeathCostsNothing) {
+  for (const size_t twin : {0, 1}) {
+    SnapshotSite site(long_sparks(), {.nodes = 1, .is_shared = true});
+    ASSERT_TRUE(site.await_commits(10));
+    flip_bit(site.copies_of(site.files().front()).at(twin), 200);
+    site.start_all();
+    expect_no_loss(site);
+    EXPECT_TRUE(site.root_job()->spec().has_restore());
+  }
 }
 
 TEST(Damage, APartnersCopyIsReplaced) {
@@ -389,7 +401,7 @@ TEST(Sweeping, ASharedFolderKeepsFewFilesThoughTheRootHasNone) {
     return file.string().find("/node1/") != std::string::npos;
   };
   // Each of two writers has three snapshots, and a few bases.
-  EXPECT_LE(std::ranges::count_if(site.files(), is_shared), 12);
+  EXPECT_LE(std::ranges::count_if(site.files(), is_shared), 2 * 12);  // Each has a twin.
 }
 
 }  // namespace

@@ -291,15 +291,7 @@ class FilesTest : public testing::Test {
     cluster_.submit();
   }
 
-  // The oldest first.
-  [[nodiscard]] std::vector<fs::path> files() const {
-    std::vector<fs::path> found;
-    for (const fs::directory_entry& entry : fs::recursive_directory_iterator(vault_.folder())) {
-      if (entry.is_regular_file()) found.push_back(entry.path());
-    }
-    std::ranges::sort(found);
-    return found;
-  }
+  [[nodiscard]] std::vector<fs::path> files() const { return vault_.files(); }
 
   void finish() {
     EXPECT_TRUE(cluster_.run_until_answered(cluster_.network().now() + 1h));
@@ -327,7 +319,8 @@ class FilesTest : public testing::Test {
 
 TEST_F(FilesTest, TwoSnapshotsAreKeptUntilTheJobIsSaved) {
   ASSERT_TRUE(await_snapshots(cluster_, 5));
-  EXPECT_EQ(files().size(), 2 * kNodes);
+  for (const fs::path& file : files()) EXPECT_EQ(vault_.copies_of(file).size(), 2);
+  EXPECT_EQ(files().size() / 2, 2 * kNodes);
   finish();
   cluster_.network().run_for(1min);
   EXPECT_EQ(files().size(), 0);
@@ -335,7 +328,7 @@ TEST_F(FilesTest, TwoSnapshotsAreKeptUntilTheJobIsSaved) {
 
 TEST_F(FilesTest, OneThatIsDamagedIsPassedOverForTheOneBefore) {
   ASSERT_TRUE(await_snapshots(cluster_, 5));
-  replace_file(files().back(), read_file(files().back()).substr(1));
+  for (const fs::path& file : vault_.copies_of(files().back())) replace_file(file, read_file(file).substr(1));
   replace_all_nodes(cluster_, kNodes);
   finish();
   EXPECT_EQ(rollbacks(cluster_), 2);
@@ -344,8 +337,8 @@ TEST_F(FilesTest, OneThatIsDamagedIsPassedOverForTheOneBefore) {
 
 TEST_F(FilesTest, TwoThatAreIncompleteArePassedOverForMain) {
   ASSERT_TRUE(await_snapshots(cluster_, 5));
-  fs::remove(files().front());
-  fs::remove(files().back());
+  for (const fs::path& file : vault_.copies_of(files().front())) fs::remove(file);
+  for (const fs::path& file : vault_.copies_of(files().back())) fs::remove(file);
   replace_all_nodes(cluster_, kNodes);
   finish();
   EXPECT_EQ(cluster_.status().stats().restarts(), 1);
@@ -455,16 +448,12 @@ class BasesTest : public FilesTest, public testing::WithParamInterface<bool> {
   void SetUp() override { ASSERT_TRUE(await_snapshots(cluster_, 8)); }
 
   // Every copy of the oldest file.
-  [[nodiscard]] std::vector<fs::path> first_files() const {
-    std::map<fs::path, std::vector<fs::path>> copies;
-    for (const fs::path& file : files()) copies[file.filename()].push_back(file);
-    return copies.begin()->second;
-  }
+  [[nodiscard]] std::vector<fs::path> first_files() const { return vault_.copies_of(files().front()); }
 };
 
 TEST_P(BasesTest, DataThatStaysIsWrittenOnce) {
   const std::vector<fs::path> bases = first_files();
-  EXPECT_EQ(bases.size(), GetParam() ? 1 : 2);
+  EXPECT_EQ(bases.size(), 2);
   ASSERT_TRUE(await_snapshots(cluster_, 14));
   EXPECT_EQ(first_files(), bases);
   EXPECT_LE(files().size(), 4 * bases.size());

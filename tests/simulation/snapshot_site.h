@@ -34,6 +34,8 @@ class SnapshotSite : private ScratchVault, public Cluster {
     submit(limits);
   }
 
+  using ScratchVault::copies_of;
+  using ScratchVault::files;
   using ScratchVault::folder;
 
   // Of the latest run, or null.
@@ -105,16 +107,6 @@ class SnapshotSite : private ScratchVault, public Cluster {
     vault.set_longest_file(disk == Disk::kFull ? 0 : disk == Disk::kNearlyFull ? 20'000 : UINT64_MAX);
     vault.set_hung(disk == Disk::kHung);
     network().transport(address(index)).wake();
-  }
-
-  // By their names, so the oldest first.
-  [[nodiscard]] std::vector<std::filesystem::path> files() const {
-    std::vector<std::filesystem::path> found;
-    for (const auto& entry : std::filesystem::recursive_directory_iterator(folder())) {
-      if (entry.is_regular_file()) found.push_back(entry.path());
-    }
-    std::ranges::sort(found, {}, [](const auto& path) { return std::pair(path.filename(), path); });
-    return found;
   }
 
  private:

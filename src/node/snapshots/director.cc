@@ -178,8 +178,9 @@ policy::Placement Director::place_on(const std::vector<net::Peer>& nodes) const 
     node_bytes.push_back(
         std::min(job_bytes, odd != nullptr ? odd->memory_bytes() : context_.settings.memory_limit_bytes));
   }
-  return policy::place_parts(part_bytes, node_bytes, homes,
-                             /*have_disks=*/context_.settings.disk_bytes > 0 && job_bytes == UINT64_MAX);
+  const double disk_per_memory = static_cast<double>(context_.settings.disk_bytes) /
+                                 static_cast<double>(context_.settings.memory_limit_bytes);
+  return policy::place_parts(part_bytes, node_bytes, homes, job_bytes == UINT64_MAX ? disk_per_memory : 0);
 }
 
 const store::OddNode* Director::oddity_of(const net::Peer& node) const {

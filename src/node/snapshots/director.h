@@ -55,6 +55,7 @@ class Director {
   bool excuse_want_of_room(Time now);
 
   [[nodiscard]] uint64_t commits() const { return commits_; }
+  [[nodiscard]] bool has_last_cut_failed() const { return !obstacle_.empty(); }
   [[nodiscard]] bool is_cutting() const { return state_ == State::kCutting; }
   // The time that went into the newest snapshot which this run has committed or gone back to.
   [[nodiscard]] Duration saved_work() const { return saved_work_; }

@@ -68,11 +68,14 @@ void Loading::begin(Time now) {
   order.mutable_begin()->set_key_range(restore.key_ranges() + tree_.place());
   order.mutable_begin()->set_crowded_share(restore.crowded_share());
   const int parts = is_host() ? std::min(restore.hosts_size(), restore.parts_size()) : 0;
+  uint64_t heap_bytes = 0;
   for (int index = 0; index < parts; ++index) {
     snapshot::wire::Host& host = *order.mutable_begin()->add_hosts();
     host.set_writer(restore.parts(index).writer());
     host.set_node(restore.hosts(index));
+    if (host.node() == context_.transport.self().bytes()) heap_bytes += restore.parts(index).heap_bytes();
   }
+  order.mutable_begin()->set_heap_bytes(heap_bytes);
   order_(std::move(order), now);
 }
 

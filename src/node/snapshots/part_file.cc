@@ -71,15 +71,27 @@ Portion walk(const fs::path& path, const Hash& key, const Hash& expected, Bookma
 
 }  // namespace
 
-Portion read_portion(const fs::path& path, const Hash& key, const Hash& hash, Bookmark at) {
-  return walk(path, key, hash, at, [](const Bookmark& /*piece*/) { return true; });
+Portion read_portion(const Twins& paths, const Hash& key, const Hash& hash, Bookmark at) {
+  std::exception_ptr failure;
+  for (const fs::path& path : paths) {
+    try {
+      return walk(path, key, hash, at, [](const Bookmark& /*piece*/) { return true; });
+    } catch (const LackingFile&) {
+      if (!failure) failure = std::current_exception();
+    } catch (const Error&) {
+      failure = std::current_exception();
+    }
+  }
+  std::rethrow_exception(failure);
 }
 
-Portion check_portion(const fs::path& path, const Hash& key, const Hash& hash, Bookmark at, uint32_t turn) {
+Portion check_portion(const Twins& paths, const Hash& key, const Hash& hash, Bookmark at, uint32_t turn) {
   const auto has_turn = [&](const Bookmark& piece) {
     return piece.offset < kPortionBytes || (piece.pieces + turn) % kTurnsToCheckAll == 0;
   };
-  return {.next = walk(path, key, hash, at, has_turn).next};
+  Portion checked;
+  for (const fs::path& path : paths) checked.next = walk(path, key, hash, at, has_turn).next;
+  return checked;
 }
 
 Descriptor open_job_folder(const fs::path& folder) {

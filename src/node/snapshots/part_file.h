@@ -31,12 +31,16 @@ struct Portion {
   std::optional<Bookmark> next;  // Unless the file has ended.
 };
 
-Portion read_portion(const std::filesystem::path& path, const Hash& key, const Hash& hash, Bookmark at);
+// The copies of one file in one folder. There is at least one.
+using Twins = std::vector<std::filesystem::path>;
+
+// From the first in which it is sound. It is lacking only if it is in all.
+Portion read_portion(const Twins& paths, const Hash& key, const Hash& hash, Bookmark at);
 
 inline constexpr uint32_t kTurnsToCheckAll = 8;
-// It reads every tag, the first few MiB, and of the other pieces those whose turn it is. It gives none.
-Portion check_portion(const std::filesystem::path& path, const Hash& key, const Hash& hash, Bookmark at,
-                      uint32_t turn);
+// It reads every tag, the first few MiB, and of the other pieces those whose turn it is, in each. It gives
+// none.
+Portion check_portion(const Twins& paths, const Hash& key, const Hash& hash, Bookmark at, uint32_t turn);
 
 // Whoever may write in a vault could put a link in place of a cluster's folder or a job's. These follow none,
 // and do not throw.

@@ -1,5 +1,5 @@
-// The folder has one for each cluster, and that has one for each job. A mark is the name of an empty folder
-// beside the clusters'.
+// The folder has one for each cluster, or two if it is shared, and those have one for each job. A mark is the
+// name of an empty folder beside the clusters'.
 #include "node/snapshots/vault.h"
 
 #include <spdlog/spdlog.h>
@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <utility>
 
 #include "base/error.h"
 
@@ -63,8 +64,12 @@ uint64_t make_mark(const Vault::Options& options) {
 }  // namespace
 
 struct Vault::Draft {
+  void remove() {
+    for (PartFileWriter& writer : std::exchange(writers, {})) writer.remove();
+  }
+
   // These two are the thread's.
-  std::optional<PartFileWriter> writer;
+  std::vector<PartFileWriter> writers;
   Written written;
   // These two are the loop's. No step may follow one that the queue has refused.
   bool has_begun = false;
@@ -74,7 +79,10 @@ struct Vault::Draft {
 Vault::Vault(Options options, std::function<void()> wake)
     : options_(std::move(options)), queue_(exists() && options_.has_thread, std::move(wake)) {
   if (!exists()) return;
-  cluster_folders_.push_back(options_.folder / short_name(options_.cluster));
+  const std::string name = short_name(options_.cluster);
+  folders_in_use_.push_back(options_.folder / name);
+  if (is_shared()) folders_in_use_.push_back(options_.folder / (name + "-twins"));
+  cluster_folders_ = folders_in_use_;
   if (!options_.former_folder.empty()) cluster_folders_.push_back(options_.former_folder / key_name());
 }
 
@@ -85,8 +93,10 @@ Hash Vault::key_of(const File& file) const {
       std::string(file.job.view()).append(Hash::of(file.name).view()).append(options_.key.view()));
 }
 
-fs::path Vault::path_of(const File& file) const {
-  return exists() ? cluster_folders_.front() / file.job.hex() / file.name : fs::path();
+Twins Vault::paths_of(const File& file) const {
+  Twins paths;
+  for (const fs::path& folder : folders_in_use_) paths.push_back(folder / file.job.hex() / file.name);
+  return paths;
 }
 
 void Vault::write(const std::shared_ptr<Draft>& draft, std::function<void(Draft&)> work, OnWritten done) {
@@ -99,11 +109,11 @@ void Vault::write(const std::shared_ptr<Draft>& draft, std::function<void(Draft&
       [draft, work = std::move(work), done, most_bytes = longest_file_bytes_] {
         try {
           if (draft->written.obstacle.empty()) work(*draft);
-          if (draft->writer && draft->writer->bytes() >= most_bytes) throw Error("{}", system_reason(ENOSPC));
+          if (!draft->writers.empty() && draft->writers.front().bytes() >= most_bytes)
+            throw Error("{}", system_reason(ENOSPC));
         } catch (const std::exception& error) {
           draft->written.obstacle = error.what();
-          if (draft->writer) draft->writer->remove();
-          draft->writer.reset();
+          draft->remove();
         }
         return std::bind_front(done, draft->written);
       },
@@ -115,9 +125,10 @@ std::shared_ptr<Vault::Draft> Vault::begin(const File& file, bool is_copy, OnWri
   if (!exists() || !options_.takes_files) draft->refusal = kNoFolder;
   write(
       draft,
-      [options = options_, path = path_of(file), key = key_of(file), is_copy](Draft& open) {
+      [options = options_, paths = paths_of(file), key = key_of(file), is_copy](Draft& open) {
         open.written.mark = make_mark(options);
-        open.writer.emplace(path, key, is_copy ? fmt::format(".{}", random_number()) : "");
+        for (const fs::path& path : paths)
+          open.writers.emplace_back(path, key, is_copy ? fmt::format(".{}", random_number()) : "");
       },
       std::move(done));
   return draft;
@@ -125,33 +136,39 @@ std::shared_ptr<Vault::Draft> Vault::begin(const File& file, bool is_copy, OnWri
 
 void Vault::append(const std::shared_ptr<Draft>& draft, std::string piece, OnWritten done) {
   write(
-      draft, [piece = std::move(piece)](Draft& open) { open.writer.value().append(piece); }, std::move(done));
+      draft,
+      [piece = std::move(piece)](Draft& open) {
+        for (PartFileWriter& writer : open.writers) writer.append(piece);
+      },
+      std::move(done));
 }
 
 void Vault::finish(const std::shared_ptr<Draft>& draft, OnWritten done) {
-  write(draft, [](Draft& open) { open.written.hash = open.writer.value().finish(); }, std::move(done));
+  write(
+      draft,
+      [](Draft& open) {
+        for (PartFileWriter& writer : open.writers) open.written.hash = writer.finish();
+      },
+      std::move(done));
 }
 
 // Even closing a file may wait for the disk, so that is never left to the loop.
 void Vault::give_up(std::shared_ptr<Draft> draft) {
   if (!draft->has_begun) return;
-  queue_.insist([draft = std::move(draft)] {
-    if (draft->writer) draft->writer->remove();
-    draft->writer.reset();
-  });
+  queue_.insist([draft = std::move(draft)] { draft->remove(); });
 }
 
-void Vault::read(const File& file, std::function<Portion(const fs::path&, const Hash&)> work,
+void Vault::read(const File& file, std::function<Portion(const Twins&, const Hash&)> work,
                  const OnRead& done) {
   if (!exists()) return queue_.defer([done] { done({.obstacle = kNoFolder, .is_lacking = true}); });
   queue_.run(
-      [options = options_, path = path_of(file), key = key_of(file), work = std::move(work), done] {
+      [options = options_, paths = paths_of(file), key = key_of(file), work = std::move(work), done] {
         const auto attempt = [&](std::vector<uint64_t> marks) {
           Read read{.marks = std::move(marks)};
           try {
-            read.portion = work(path, key);
+            read.portion = work(paths, key);
           } catch (const std::exception& error) {
-            read.obstacle = fmt::format("{}: {}", path.string(), error.what());
+            read.obstacle = fmt::format("{}: {}", paths.front().string(), error.what());
             read.is_lacking = dynamic_cast<const LackingFile*>(&error) != nullptr;
           }
           return read;
@@ -166,8 +183,7 @@ void Vault::read(const File& file, std::function<Portion(const fs::path&, const 
 }
 
 void Vault::read(const File& file, const Hash& hash, const Bookmark& from, const OnRead& done) {
-  read(
-      file, [=](const fs::path& path, const Hash& key) { return read_portion(path, key, hash, from); }, done);
+  read(file, [=](const Twins& paths, const Hash& key) { return read_portion(paths, key, hash, from); }, done);
 }
 
 void Vault::check(const File& file, const Hash& hash, uint32_t turn, OnRead done) {
@@ -176,7 +192,7 @@ void Vault::check(const File& file, const Hash& hash, uint32_t turn, OnRead done
 
 void Vault::check_from(const File& file, const Hash& hash, uint32_t turn, const Bookmark& from, OnRead done) {
   read(
-      file, [=](const fs::path& path, const Hash& key) { return check_portion(path, key, hash, from, turn); },
+      file, [=](const Twins& paths, const Hash& key) { return check_portion(paths, key, hash, from, turn); },
       [=, this, done = std::move(done)](Read read) {
         read.portion.next ? check_from(file, hash, turn, *read.portion.next, done) : done(std::move(read));
       });

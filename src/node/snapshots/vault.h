@@ -9,6 +9,10 @@
 // A missing file may have gone for good, or its folder may only be unmounted, or be another one of that name.
 // So a folder gets a random *mark* before its first file, and a file's record has the marks of all that took
 // it. Only a folder that has one of those can show that a copy is lost.
+//
+// Note [Twins]
+// Both of a job's snapshots may name one file, and no partner copies one that is in a shared folder. So such
+// a folder has every file twice. A read needs either of the two, and a check both.
 #pragma once
 
 #include <filesystem>
@@ -92,14 +96,14 @@ class Vault {
 
  private:
   void write(const std::shared_ptr<Draft>& draft, std::function<void(Draft&)> work, OnWritten done);
-  void read(const File& file, std::function<Portion(const std::filesystem::path&, const Hash& key)> work,
-            const OnRead& done);
+  void read(const File& file, std::function<Portion(const Twins&, const Hash& key)> work, const OnRead& done);
   void check_from(const File& file, const Hash& hash, uint32_t turn, const Bookmark& from, OnRead done);
   [[nodiscard]] Hash key_of(const File& file) const;
-  [[nodiscard]] std::filesystem::path path_of(const File& file) const;
+  [[nodiscard]] Twins paths_of(const File& file) const;
 
   Options options_;
-  std::vector<std::filesystem::path> cluster_folders_;  // The one in use is the first.
+  std::vector<std::filesystem::path> folders_in_use_;   // By this cluster. Each has all of its files.
+  std::vector<std::filesystem::path> cluster_folders_;  // Those, and any that it used to have.
   uint64_t longest_file_bytes_ = UINT64_MAX;
   DiskQueue queue_;
 };

@@ -58,9 +58,22 @@ class VaultTest : public testing::Test {
     return found;
   }
 
-  [[nodiscard]] fs::path path(const Hash& job, const std::string& name) const {
-    // The other is its mark.
-    return std::ranges::max(fs::directory_iterator(folder_)).path() / job.hex() / name;
+  bool passes_check(const Hash& hash) {
+    bool is_done = false;
+    vault_.check({job_, "part"}, hash, 0, [&](const Vault::Read& read) {
+      obstacle_ = read.obstacle;
+      is_done = true;
+    });
+    wait_for(is_done);
+    return obstacle_.empty();
+  }
+
+  [[nodiscard]] Twins paths(const Hash& job, const std::string& name) const {
+    Twins found;
+    for (const fs::path& folder : fs::directory_iterator(folder_)) {
+      if (fs::exists(folder / job.hex())) found.push_back(folder / job.hex() / name);
+    }
+    return found;
   }
 
   const Hash job_ = Hash::of("job");
@@ -72,7 +85,7 @@ class VaultTest : public testing::Test {
 
 TEST_F(VaultTest, GivesBackWhatItHides) {
   const Hash hash = write(job_, "part", {"a secret", "and another"});
-  EXPECT_THAT(read_file(path(job_, "part")), Not(HasSubstr("secret")));
+  for (const fs::path& path : paths(job_, "part")) EXPECT_THAT(read_file(path), Not(HasSubstr("secret")));
   EXPECT_THAT(read(job_, "part", hash), ElementsAre("a secret", "and another"));
 }
 
@@ -84,15 +97,31 @@ TEST_F(VaultTest, GivesALargeFileBackInPortions) {
 
 TEST_F(VaultTest, RefusesAFileWithAnyByteChangedOrMissing) {
   const Hash hash = write(job_, "part", {"one", "two"});
-  const std::string sound = read_file(path(job_, "part"));
+  const std::string sound = read_file(paths(job_, "part").at(0));
   for (size_t at = 0; at < sound.size(); ++at) {
     std::string changed = sound;
     changed[at] ^= 4;
     for (const std::string& damaged : {changed, sound.substr(0, at)}) {
-      replace_file(path(job_, "part"), damaged);
+      for (const fs::path& path : paths(job_, "part")) replace_file(path, damaged);
       EXPECT_THAT(read(job_, "part", hash), IsEmpty()) << at;
       EXPECT_NE(obstacle_, "");
     }
+  }
+}
+
+TEST_F(VaultTest, ReadsPastDamageToEitherTwinButFindsItInACheck) {
+  const Hash hash = write(job_, "part", {"one", "two"});
+  ASSERT_EQ(paths(job_, "part").size(), 2);
+  for (const fs::path& path : paths(job_, "part")) {
+    EXPECT_TRUE(passes_check(hash));
+    const std::string sound = read_file(path);
+    replace_file(path, sound.substr(0, sound.size() - 1));
+    EXPECT_THAT(read(job_, "part", hash), ElementsAre("one", "two"));
+    EXPECT_FALSE(passes_check(hash));
+    fs::remove(path);
+    EXPECT_THAT(read(job_, "part", hash), ElementsAre("one", "two"));
+    EXPECT_FALSE(passes_check(hash));
+    replace_file(path, sound);
   }
 }
 
@@ -100,7 +129,8 @@ TEST_F(VaultTest, RefusesAnotherJobsFile) {
   const Hash other = Hash::of("other");
   const Hash hash = write(job_, "part", {"same"});
   write(other, "part", {"same"});
-  fs::copy_file(path(other, "part"), path(job_, "part"), fs::copy_options::overwrite_existing);
+  for (const fs::path& path : paths(job_, "part"))
+    fs::copy_file(paths(other, "part").at(0), path, fs::copy_options::overwrite_existing);
   EXPECT_THAT(read(job_, "part", hash), IsEmpty());
   EXPECT_THAT(obstacle_, HasSubstr("not this job's"));
 }

@@ -5,6 +5,8 @@
 #include <thread>
 
 #include "base/word_packing.h"
+#include "machine/big.h"
+#include "machine/spill/bales.h"
 #include "snapshot/heap_loader.h"
 #include "snapshot/heap_writer.h"
 #include "snapshot/writing.h"
@@ -76,7 +78,7 @@ struct Place : machine::Host {
       for (size_t at = 0; at < file.size(); at += 1001) stock.add(file.substr(at, 1001), nullptr);
     }
     Input in(stock, threads);
-    LoadedHeap loaded = load_heap(machine, in);
+    LoadedHeap loaded = load_heap(machine, in, spills);
     in.finish();
     return loaded;
   }
@@ -84,6 +86,7 @@ struct Place : machine::Host {
   machine::Machine machine;
   heap::Heap& heap = machine.heap();
   size_t threads = 1;
+  bool spills = false;
   bool builds_on_last = false;
   Catalogue catalogue;
   uint32_t epoch = 0;
@@ -107,6 +110,60 @@ TEST(Heaps, KeepTheirSharingAndCyclesThroughCollections) {
   EXPECT_EQ(loaded.get().pointer(1).pointer(1), loaded.get());
   EXPECT_EQ(loaded.get().pointer(1).pointer(0), loaded.get().pointer(0));
   expect_numbers(loaded.get().pointer(0), 50'000);
+}
+
+Value brought_back(Place& place, Value value) {
+  if (machine::is_spilled(follow(value))) place.machine.bales().open(follow(value));
+  return follow(value);
+}
+
+TEST(Heaps, ThatAreSpilledAsTheyLoadComeBackTheSame) {
+  constexpr int64_t kCount = 400'000;
+  const std::string text(700'001, 'x');
+  Place from;
+  const Value shared = from.numbers(kCount);
+  const Value knot = from.pair(from.pair(shared, from.heap.make_bytes(text)), {});
+  knot.pointer(1) = from.pair(shared, knot);
+  Place to;
+  to.spills = true;
+  const heap::Handle loaded(to.heap, to.load(from.write({knot})).values[0]);
+  to.heap.collect(true);
+  EXPECT_LT(to.heap.statistics().live_bytes, 100'000);
+
+  const auto field = [&](Value object, size_t index) { return brought_back(to, object.pointer(index)); };
+  const Value first = field(loaded.get(), 0);
+  const Value second = field(loaded.get(), 1);
+  EXPECT_EQ(field(second, 1), loaded.get());
+  EXPECT_EQ(field(second, 0), field(first, 0));
+  EXPECT_TRUE(field(first, 1).bytes() == text);
+  int64_t next = 0;
+  for (Value list = field(first, 0); !list.is_immediate(); list = field(list, 1))
+    ASSERT_EQ(list.pointer(0), Value::small_word(next++));
+  EXPECT_EQ(next, kCount);
+}
+
+TEST(Heaps, ThatAreSpilledAsTheyLoadPartNoIntegerFromItsDigitsAndNoCellFromItsContents) {
+  Place from;
+  const auto big = [&](Value digits) {
+    const Value made = from.heap.allocate(machine::kBig);
+    made.pointer(0) = digits;
+    return made;
+  };
+  const Value far_digits = from.heap.make_bytes("far away");
+  const Value padding = from.numbers(50'000);
+  const Value near_digits = from.heap.make_bytes("close by");
+  const Value both = from.pair(big(far_digits), big(near_digits));
+  Place to;
+  to.spills = true;
+  const std::vector<Value> values =
+      to.load(from.write({from.pair(both, padding), big(near_digits), from.cell(from.numbers(100), {})}))
+          .values;
+  ASSERT_TRUE(machine::is_spilled(values[0].pointer(0)));
+  const Value pair = brought_back(to, values[0].pointer(0));
+  EXPECT_EQ(brought_back(to, pair.pointer(0)).pointer(0).bytes(), "far away");
+  EXPECT_EQ(brought_back(to, pair.pointer(1)).pointer(0).bytes(), "close by");
+  EXPECT_EQ(values[1].pointer(0).bytes(), "close by");
+  EXPECT_TRUE(values[2].pointer(0).is_evaluated());
 }
 
 TEST(Heaps, HoldObjectsOfEverySize) {

@@ -1,0 +1,72 @@
+// Puts a written heap straight into bales, for a host that has no room for it. For one thread.
+//
+// Note [Overflow]
+// The Baler needs all of a heap in memory. This needs one frame at a time, and reads each twice. First it
+// *surveys* them all, to learn which objects are pointed to from other frames, and which must stay by the
+// rules of Note [Baling]. Then it *takes* each frame that has few ways in. Its small objects become one bale,
+// in their order, and a large Bytes becomes a receipt. The result is a heap that the Baler could have left.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+#include <vector>
+
+#include "machine/machine.h"
+#include "snapshot/heap_format.h"
+#include "snapshot/stream.h"
+
+namespace lazuli::snapshot {
+
+// Values are as they were written. Every call throws Error or std::out_of_range if they are malformed.
+class Overflow {
+ public:
+  // An object in the heap whose fields are still as they were written.
+  struct Unlinked {
+    std::span<uint64_t> words;
+    uint64_t place = 0;
+    bool is_tag = false;  // Of a new bale. Then only its exits are.
+  };
+
+  Overflow(machine::Machine& machine, std::span<const SlabSize> sizes);
+
+  // For what something outside the heap points to.
+  void hold(uint64_t value);
+  void survey(const FramePlan& frame, Words words);
+
+  // These two follow all of those. The frames of a large object must come in order.
+  [[nodiscard]] bool wants(const FramePlan& frame) const;
+  void take(const FramePlan& frame, Words words);
+
+  // What stands for a value of a frame that it has taken. Any threads may call it.
+  [[nodiscard]] Value find(uint64_t value) const { return standing_.at(place_in(value)); }
+  [[nodiscard]] std::span<const Unlinked> unlinked() const { return unlinked_; }
+
+ private:
+  // A bit for each word of the small objects, and one for the large object.
+  struct Slab {
+    std::vector<bool> is_entered;  // From outside its bale.
+    std::vector<bool> stays;
+  };
+
+  // Without its tag.
+  [[nodiscard]] static uint64_t place_in(uint64_t value) { return value & ~Value::kTagMask; }
+  void mark(std::vector<bool> Slab::* marks, uint64_t value);
+  [[nodiscard]] bool has(std::vector<bool> Slab::* marks, uint64_t value) const;
+  // In words, if it is one of that frame's small objects.
+  [[nodiscard]] std::optional<size_t> offset_in(const FramePlan& frame, uint64_t value) const;
+  void for_each_small(const FramePlan& frame, Words words, const auto& visit) const;
+  void take_small(const FramePlan& frame, Words words);
+  void take_large(const FramePlan& frame, Words words);
+  Value add_unlinked(Words object, uint64_t place);
+
+  heap::Heap& heap_;
+  machine::Bales& bales_;
+  std::span<const SlabSize> sizes_;
+  std::vector<Slab> slabs_;
+  absl::flat_hash_map<uint64_t, Value> standing_;  // By place: an entry, a receipt, or the object itself.
+  std::vector<Unlinked> unlinked_;
+  Scratch<uint64_t> large_;  // So far.
+};
+
+}  // namespace lazuli::snapshot
