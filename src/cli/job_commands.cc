@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "base/file.h"
 #include "cli/commands.h"
 #include "cli/exit.h"
 #include "cli/format.h"
@@ -106,7 +105,7 @@ void cancel(store::Client& client, const Hash& job, const Query& /*query*/) {
 
 void trace(store::Client& client, const Hash& job, const Query& query) {
   const std::string timeline = client.trace(job);
-  query.output.empty() ? print(timeline) : save_file(query.output, timeline);
+  query.output.empty() ? print(timeline) : save_output(query.output, timeline);
 }
 
 void print_log(store::Client& client, const Hash& job, const Query& query) {

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <csignal>
 #include <cstdio>
+#include <sstream>
 
 #include "base/switch.h"
 #include "cli/commands.h"
@@ -82,7 +83,10 @@ int run(std::vector<std::string> words) {
   try {
     app.parse(reversed);
   } catch (const CLI::Success& success) {
-    return app.exit(success);
+    std::ostringstream text;
+    const int code = app.exit(success, text);
+    print(text.view());
+    return code;
   } catch (const CLI::ParseError& error) {
     if (app.get_subcommands().empty() && !words[0].starts_with('-')) {
       return report(fmt::format("there is no command '{}'. See --help.", words[0]), kWrongUsage);

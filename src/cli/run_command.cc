@@ -2,7 +2,6 @@
 #include <atomic>
 #include <csignal>
 
-#include "base/file.h"
 #include "cli/commands.h"
 #include "cli/exit.h"
 #include "cli/format.h"
@@ -114,7 +113,7 @@ void run(const RunOptions& options, const Arguments& arguments) {
   tell("{}", status.stats().log());
   int trace_code = 0;
   try {
-    if (!options.trace_file.empty()) save_file(options.trace_file, client.trace(job));
+    if (!options.trace_file.empty()) save_output(options.trace_file, client.trace(job));
   } catch (const Error& error) {
     trace_code = report(fmt::format("no timeline was written: {}", error.what()), kFailed);
   }

@@ -8,6 +8,7 @@
 
 #include "base/descriptor.h"
 #include "base/error.h"
+#include "base/file.h"
 
 namespace lazuli::cli {
 namespace {
@@ -54,6 +55,13 @@ uint64_t input_bytes_left() {
 
 void print(std::string_view text) {
   if (!write_output(text)) throw Error("cannot write the output: {}", system_reason());
+}
+
+void save_output(const std::string& path, std::string_view text) {
+  const mode_t mask = umask(S_IRWXG | S_IRWXO);
+  umask(mask);
+  struct stat old{};
+  save_file(path, text, stat(path.c_str(), &old) == 0 ? old.st_mode & ACCESSPERMS : DEFFILEMODE & ~mask);
 }
 
 std::FILE* input_file() {

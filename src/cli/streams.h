@@ -21,6 +21,8 @@ ssize_t read_input(std::span<char> buffer);
 uint64_t input_bytes_left();
 // Throws Error.
 void print(std::string_view text);
+// As save_file, with the mode that the shell's > would give. Throws Error.
+void save_output(const std::string& path, std::string_view text);
 
 // Writes to standard error. A remark that cannot be written costs neither a result nor the exit code.
 template <typename... Values>

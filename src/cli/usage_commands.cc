@@ -25,6 +25,10 @@ struct UsageOptions {
 
 using Accounts = std::map<std::string, store::Usage::Account>;
 
+void warn_if_incomplete(const store::Usage& found) {
+  if (found.is_incomplete()) tell("Warning: a replica is away, so some jobs may be missing.\n");
+}
+
 void usage(const UsageOptions& options) {
   const store::Usage found = store::Client(options.cluster.load()).usage(store::GetUsage::ALL);
   Table rows{{"USER", "JOBS", "CPU"}};
@@ -34,7 +38,7 @@ void usage(const UsageOptions& options) {
     json.push_back({{"user", user}, {"jobs", account.jobs()}, {"cpu_seconds", account.cpu_seconds()}});
   }
   options.json ? print_json(json) : print_table(rows);
-  if (found.is_incomplete()) tell("Warning: a replica is away, so some jobs may be missing.\n");
+  warn_if_incomplete(found);
 }
 
 Table users_table(const store::Usage& found) {
@@ -73,10 +77,10 @@ Table running_table(const store::Usage& found) {
 }
 
 // Shortens the longest first.
-void fit_to_terminal(std::span<Table> tables) {
+void fit_to_terminal(std::span<Table> tables, size_t other_lines) {
   winsize window{};
   if (ioctl(STDOUT_FILENO, TIOCGWINSZ, &window) != 0 || window.ws_row == 0) return;
-  size_t lines = 0;
+  size_t lines = other_lines;
   for (const Table& table : tables) lines += table.size() + 1;
   for (; lines >= window.ws_row && lines > 2 * tables.size(); --lines)
     std::ranges::max_element(tables, {}, &Table::size)->pop_back();
@@ -89,13 +93,14 @@ void top(const UsageOptions& options) {
     const store::Usage found = client.usage(store::GetUsage::UNFINISHED);
     std::array tables{users_table(found), running_table(found), nodes_table(client.nodes().nodes)};
     if (redraws) {
-      fit_to_terminal(tables);
+      fit_to_terminal(tables, found.is_incomplete() ? 1 : 0);
       print("\033[H\033[J");
     }
     for (const Table& table : tables) {
       print_table(table);
       print("\n");
     }
+    warn_if_incomplete(found);
     if (options.once) return;
   }
 }
