@@ -33,6 +33,7 @@ struct SnapshotSettings {
 struct Settings {
   std::string name;
   std::vector<net::Address> replicas;
+  Hash cluster;                    // Its id.
   std::filesystem::path data_dir;  // Empty for none.
   size_t evaluators = 1;
   bool is_preemptible = false;

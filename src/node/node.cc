@@ -17,7 +17,7 @@ constexpr size_t kLeastRoomParts = 4;
 constexpr size_t kNoticeableParts = 16;
 constexpr size_t kMaxEarlyMessages = 512;
 
-std::filesystem::path folder(const Settings& settings, const char* name) {
+std::filesystem::path folder(const Settings& settings, const std::string& name) {
   return settings.data_dir.empty() ? std::filesystem::path{} : settings.data_dir / name;
 }
 
@@ -26,7 +26,8 @@ std::filesystem::path folder(const Settings& settings, const char* name) {
 Node::Node(net::Transport& transport, Settings settings, sched::Clock& clock, Workshop& workshop)
     : settings_(std::move(settings)),
       transport_(transport),
-      store_(transport, settings_.replicas, settings_.name, *this),
+      store_(transport, settings_.replicas, settings_.name, *this,
+             folder(settings_, "witness/" + settings_.cluster.hex())),
       blocks_(transport, store_, folder(settings_, "blocks")),
       data_(store_, folder(settings_, "data-cache")),
       cores_(settings_.evaluators),

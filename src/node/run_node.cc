@@ -100,6 +100,7 @@ Settings make_settings(const NodeOptions& options, const store::Crash& previous_
       options.memory_limit_bytes == 0 ? SystemMemory().limit_bytes() : options.memory_limit_bytes;
   return {.name = options.name,
           .replicas = options.config.replicas,
+          .cluster = options.config.id.value_or(Hash()),
           .data_dir = options.data_dir,
           .evaluators = options.threads,
           .is_preemptible = options.is_preemptible,

@@ -39,14 +39,16 @@ std::string shortened(std::string log) {
 
 class NodeLink::Impl {
  public:
-  Impl(net::Transport& transport, std::vector<net::Address> replicas, std::string name, Listener& listener)
+  Impl(net::Transport& transport, std::vector<net::Address> replicas, std::string name, Listener& listener,
+       std::filesystem::path witness_folder)
       : name_(std::move(name)),
         listener_(listener),
         rpc_(transport, executor_),
         caller_(rpc_, replicas),
         membership_(
             rpc_, std::move(replicas), [this] { return measure(); },
-            [this](auto joined, auto left) { listener_.on_members(joined, left, executor_.now()); }) {}
+            [this](auto joined, auto left) { listener_.on_members(joined, left, executor_.now()); }),
+        witness_(executor_, caller_, std::move(witness_folder)) {}
   ~Impl() { executor_.clear(); }
 
  private:
@@ -113,7 +115,7 @@ class NodeLink::Impl {
   std::map<Hash, RootPointer> roots_;
   std::map<Hash, RootPointer> ended_;   // Until their remains are stored.
   std::multimap<Hash, Time> fetching_;  // By job, since when.
-  Witness witness_{executor_, caller_};
+  Witness witness_;
   Time measured_at_;
   Duration busy_at_measure_{};
   size_t deliveries_ = 0;
@@ -142,6 +144,9 @@ void NodeLink::Impl::on_request(const Incoming& incoming) {
     answer_output(incoming);
   } else if (request.has_peek_trace()) {
     answer_trace(incoming);
+  } else if (request.has_keep()) {
+    witness_.keep(request.keep());
+    rpc_.reply(incoming, reply);
   } else if (request.has_stop_root()) {
     const Hash job = Hash::from_bytes(request.stop_root().job());
     const RootPointer root = running(job);
@@ -477,8 +482,9 @@ Task<> NodeLink::Impl::commit_snapshot(Hash job, RootPointer root, SnapshotSlot 
 }
 
 NodeLink::NodeLink(net::Transport& transport, std::vector<net::Address> replicas, std::string name,
-                   Listener& listener)
-    : impl_(std::make_unique<Impl>(transport, std::move(replicas), std::move(name), listener)) {}
+                   Listener& listener, std::filesystem::path witness_folder)
+    : impl_(std::make_unique<Impl>(transport, std::move(replicas), std::move(name), listener,
+                                   std::move(witness_folder))) {}
 
 NodeLink::~NodeLink() = default;
 

@@ -14,6 +14,7 @@
 // Calls about a job that is not running here are ignored.
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -70,8 +71,9 @@ class NodeLink {
     virtual void on_saved(const Hash& /*job*/, Time /*now*/) {}
   };
 
+  // `witness_folder` is as in Testimonies.
   NodeLink(net::Transport& transport, std::vector<net::Address> replicas, std::string name,
-           Listener& listener);
+           Listener& listener, std::filesystem::path witness_folder = {});
   ~NodeLink();
 
   void on_message(const net::Message& message, Time now);

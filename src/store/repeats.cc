@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "store/encoding.h"
+#include "store/store_error.h"
 
 namespace lazuli::store {
 namespace {
@@ -38,6 +39,36 @@ void set_origin(Commit& commit, std::string_view user) {
 
 std::string repeat_key(const Commit& commit) {
   return commit.origin().empty() ? commit.key() : joined(commit.key(), commit.origin());
+}
+
+const Source* find_source(const Program& program, std::string_view module) {
+  const auto found = std::ranges::find(program.sources(), module, &Source::module);
+  return found == program.sources().end() ? nullptr : &*found;
+}
+
+bool have_same_own_files(const Program& job, const Program& repeat) {
+  return job.sources(0).text() == repeat.sources(0).text() &&
+         std::ranges::all_of(job.sources(), [&](const Source& then) {
+           const Source* now = find_source(repeat, then.module());
+           if (now == nullptr) return then.version() != 0;
+           return now->text() == then.text() || (now->version() != 0 && then.version() != 0);
+         });
+}
+
+bool has_asked_versions(const JobRecord& job, const Commit& repeat) {
+  const auto is_met = [&](const ModuleVersion& pin) {
+    const auto found = std::ranges::find(job.pinned(), pin.module(), &ModuleVersion::module);
+    return found == job.pinned().end() || found->version() == pin.version();
+  };
+  const auto is_asked = [](const DataVersion& data, const DataVersion& asked) {
+    return data.name() == asked.name() && (asked.version() == 0 || data.version() == asked.version());
+  };
+  return std::ranges::all_of(repeat.pins(), is_met) &&
+         std::ranges::equal(job.data(), repeat.asked_data(), is_asked);
+}
+
+void refuse_other_work(const Hash& job) {
+  refuse("job {} has this --id, with other code, data or input: submit it with another --id", job.hex());
 }
 
 }  // namespace lazuli::store

@@ -7,13 +7,14 @@
 //
 //     KEY@ORIGIN CHECK      without the space; the check digits tell it from a key that only looks so
 //
-// All tries then race for one id, and the job has the versions of the one that wins. Its record keeps the
-// hash of that content, so a submission with other content is never given the job in silence.
+// All tries then race for one id, and the job has the versions of the one that wins. A repeat may
+// differ from it only in versions that the user left open, and is told if it does.
 #pragma once
 
 #include <string>
 #include <string_view>
 
+#include "base/hash.h"
 #include "store/protocol.pb.h"
 
 namespace lazuli::store {
@@ -23,5 +24,13 @@ void set_key(Commit& commit, std::string_view key);
 // For a commit that is otherwise complete. It leaves an origin that was given.
 void set_origin(Commit& commit, std::string_view user);
 std::string repeat_key(const Commit& commit);
+
+const Source* find_source(const Program& program, std::string_view module);
+// The repeat may have further ones, which only newer pushed modules import.
+bool have_same_own_files(const Program& job, const Program& repeat);
+// Whether it has every version that the repeat names, and data of just the same names.
+bool has_asked_versions(const JobRecord& job, const Commit& repeat);
+// Throws StoreError (kRefused).
+[[noreturn]] void refuse_other_work(const Hash& job);
 
 }  // namespace lazuli::store

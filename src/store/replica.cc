@@ -40,10 +40,10 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
       dispatcher_(rpc_, peers_, ledger_, merger_, quorum_, roster_, code_),
       modules_(ledger_, merger_, quorum_, compiler),
       pushes_(ledger_, quorum_, {quorum_, executor_, random_}, code_, modules_, clock_),
-      users_(executor_, random_, ledger_, merger_, quorum_, dispatcher_, pushes_, data_),
+      users_(executor_, random_, ledger_, merger_, quorum_, dispatcher_, pushes_, data_, witnesses_),
       submissions_(rpc_, peers_, ledger_, merger_, quorum_, {quorum_, executor_, random_}, code_, dispatcher_,
                    modules_, shares_, data_, clock_),
-      jobs_(executor_, ledger_, merger_, quorum_, dispatcher_, shares_) {}
+      jobs_(executor_, ledger_, merger_, quorum_, dispatcher_, shares_, witnesses_) {}
 
 void Replica::on_message(net::Message message, Time now) {
   executor_.set_now(now);
@@ -225,29 +225,6 @@ Reply Replica::find_gone_data(const Keys& folders) {
   return reply;
 }
 
-Task<Reply> Replica::hear_witness(const Testimony& testimony) {
-  const Hash job = Hash::from_bytes(testimony.job());
-  const View view = co_await quorum_.read_from_all(
-      {key_of(Kind::kJob, job), key_of(Kind::kOutcome, job), key_of(Kind::kTombstone, job)});
-  Reply reply;
-  if (view.find(Kind::kTombstone, job) != nullptr) co_return reply;
-  if (view.find(Kind::kOutcome, job) == nullptr) {
-    view.require_certain();
-    loss_alarm_.raise();
-    reply.set_results_may_be_lost(true);
-  }
-  // The outcome is first, so that the job does not run again.
-  for (const Record& record : testimony.records()) {
-    if (!view.records.contains(record.key()) && is_intact(record)) co_await quorum_.write(record);
-  }
-  const auto has_all = [&](const std::vector<Record>& held) {
-    return std::ssize(held) == testimony.records_size();
-  };
-  reply.set_more(!testimony.records().empty() &&
-                 std::ranges::count_if(view.held, has_all) < std::ptrdiff_t{kReplicas});
-  co_return reply;
-}
-
 Task<Reply> Replica::answer_about_data(const net::Identity& identity, const DataRequest& request) {
   if (request.has_put()) shares_.require_room(identity.user);
   if (request.has_copy()) {
@@ -342,7 +319,7 @@ Task<Reply> Replica::answer_when_serving(Request& request) {
     case Request::kFindGoneData:
       co_return find_gone_data(request.find_gone_data());
     case Request::kWitness:
-      co_return co_await hear_witness(request.witness());
+      co_return co_await witnesses_.hear(request.witness());
     case Request::kPutRemains:
       co_await jobs_.put_remains(request.put_remains());
       break;

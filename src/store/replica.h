@@ -42,7 +42,6 @@ class Replica : public net::Process {
   void watch_clock();
   [[nodiscard]] Reply list_nodes() const;
   Reply find_gone_data(const Keys& folders);
-  Task<Reply> hear_witness(const Testimony& testimony);
   Task<> handle(Incoming incoming);
   Task<Reply> answer_user(const net::Peer& from, const net::Identity& identity, Request& request);
   Task<Reply> commit(const net::Identity& identity, const Commit& request);
@@ -65,6 +64,7 @@ class Replica : public net::Process {
   Quorum quorum_;
   DiskShares shares_;
   Roster roster_;
+  WitnessService witnesses_{rpc_, ledger_, quorum_, loss_alarm_, roster_};
   CodeService code_;
   Dispatcher dispatcher_;
   ModuleService modules_;

@@ -81,13 +81,18 @@ Task<Reply> Session::ask_with_files(Request& request, Prepare& prepare, const Fi
 }
 
 Task<bool> Session::prepare(const Submission& submission, Commit& commit) {
-  for (const auto& [name, version] : submission.data)
-    *commit.add_data() = co_await find_data(name, version, submission.user);
   Request prepare;
   *prepare.mutable_resolve() = with_pins(submission.program, submission.versions);
+  *commit.mutable_pins() = prepare.resolve().versions();
+  // The commit has the user's files even if what follows is refused.
+  const FindModules find_modules = [&](const std::vector<std::string>& names, Program& program) {
+    submission.find_modules(names, program);
+    *commit.mutable_program() = program;
+  };
   // Only a `prepare` counts against the user's rate, so the files are found first.
-  if (submission.find_modules)
-    co_await ask_with_files(prepare, *prepare.mutable_resolve(), submission.find_modules);
+  if (submission.find_modules) co_await ask_with_files(prepare, *prepare.mutable_resolve(), find_modules);
+  for (const auto& [name, version] : submission.data)
+    *commit.add_data() = co_await find_data(name, version, submission.user);
   prepare.set_allocated_prepare(prepare.release_resolve());
   const Reply prepared =
       co_await ask_with_files(prepare, *prepare.mutable_prepare(), submission.find_modules);
@@ -95,47 +100,6 @@ Task<bool> Session::prepare(const Submission& submission, Commit& commit) {
   commit.mutable_program()->mutable_sources()->MergeFrom(prepared.pushed_sources());
   commit.set_compile_seconds(prepared.compile_seconds());
   co_return prepared.uses_input();
-}
-
-// The data may have been deleted since, or the program no longer compile with what has been pushed.
-Task<bool> Session::prepare_repeat(const Submission& submission, std::string user, Commit& commit) {
-  std::exception_ptr refusal;
-  try {
-    co_return co_await prepare(submission, commit);
-  } catch (const StoreError& error) {
-    if (error.worth_retrying() || !commit.is_origin_given()) throw;
-    refusal = std::current_exception();
-  }
-  const Hash id = job_id(user, commit);
-  if (!co_await has_existed(id)) std::rethrow_exception(refusal);
-  Request request;
-  request.mutable_get_job()->set_job(bytes_of(id));
-  const JobRecord job = (co_await ask(request)).job();
-  *commit.mutable_program() = decode<Program>(job.program());
-  if (commit.program().sources(0).text() != submission.program.sources(0).text())
-    std::rethrow_exception(refusal);
-  *commit.mutable_data() = job.data();
-  receipt_.is_outdated = true;
-  uint64_t file_bytes = 0;
-  for (const AttachedFile& file : job.input().files()) file_bytes += file.size_bytes();
-  co_return job.input().size_bytes() > file_bytes;
-}
-
-Task<bool> Session::has_existed(Hash job) {
-  try {
-    co_await status(job);
-  } catch (const StoreError& error) {
-    if (error.what() == no_such_job_message(job.hex())) co_return false;
-    if (error.what() != deleted_job_message(job)) throw;
-  }
-  co_return true;
-}
-
-Task<> Session::choose_origin(std::string user, Commit& commit) {
-  set_origin(commit, user);
-  if (commit.origin().empty() || commit.is_origin_given() || commit.first_use_of_key()) co_return;
-  // Jobs from before release 0.5.0 have none.
-  if (co_await has_existed(content_of(user, commit))) commit.clear_origin();
 }
 
 Task<Hash> Session::submit(Submission submission, std::string user) {
@@ -149,12 +113,19 @@ Task<Hash> Session::submit(Submission submission, std::string user) {
   *commit.mutable_limits() = submission.limits;
   commit.set_user(submission.user);
   commit.set_label(submission.label);
+  for (const auto& [name, version] : submission.data) {
+    DataVersion& asked = *commit.add_asked_data();
+    asked.set_name(name);
+    asked.set_version(version);
+  }
   check_limits(commit);
 
   if (user.empty()) user = submission.user.empty() ? kOperator : submission.user;
   // Users spread over the replicas, and each edit of a program goes to the one that has its blocks cached.
   caller_.prefer(Hash::of(user + submission.program.sources(0).file_name()).prefix());
-  if (!co_await prepare_repeat(submission, user, commit)) submission.read_input = nullptr;
+  Task<bool> uses_input =
+      commit.is_origin_given() ? prepare_repeat(submission, user, commit) : prepare(submission, commit);
+  if (!co_await uses_input) submission.read_input = nullptr;
   const std::string nonce = fresh_name();
   commit.mutable_input()->set_folder(nonce);
   const bool uploads = submission.read_input || !submission.files.empty();

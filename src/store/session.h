@@ -63,7 +63,7 @@ class Session : public net::Process {
   Task<> try_briefly(Request request);
   // Gives the commit its data and its whole program. Returns whether that reads its input.
   Task<bool> prepare(const Submission& submission, Commit& commit);
-  // Likewise. If that is refused, it takes them from the job that a given origin names.
+  // Likewise, but it takes them from the job that the given origin names, if that exists.
   Task<bool> prepare_repeat(const Submission& submission, std::string user, Commit& commit);
   Task<bool> has_existed(Hash job);
   Task<> choose_origin(std::string user, Commit& commit);

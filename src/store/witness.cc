@@ -9,32 +9,46 @@
 namespace lazuli::store {
 namespace {
 
-constexpr size_t kMaxCopiedBytes = size_t{8} << 20;
 constexpr Duration kOfferInterval = 1s;
 
 }  // namespace
 
+Witness::Witness(Executor& executor, ReplicaCaller& caller, std::filesystem::path folder)
+    : executor_(executor), caller_(caller), kept_(std::move(folder)) {
+  make_due(kept_.subjects());
+}
+
 void Witness::on_acknowledged(const Hash& job, const Reply& reply) {
   last_ = job;
-  if (reply.records().empty()) return;
+  keep(job, reply);
+}
+
+void Witness::keep(const Hash& subject, const Reply& reply) {
   Testimony copy;
-  copy.set_job(bytes_of(job));
+  copy.set_subject(bytes_of(subject));
   *copy.mutable_records() = reply.records();
-  if (copied_bytes_ + copy.ByteSizeLong() > kMaxCopiedBytes) return;
-  copied_bytes_ += copy.ByteSizeLong();
-  copies_.push_back(std::move(copy));
-  if (copies_.size() == 1) executor_.spawn(offer_copies());
+  keep(std::move(copy));
+}
+
+void Witness::keep(Testimony testimony) {
+  if (testimony.records().empty() || !std::ranges::all_of(testimony.records(), is_key, &Record::key)) return;
+  const Hash subject = Hash::from_bytes(testimony.subject());
+  if (begins_with(kept_.find(subject).value_or(Testimony()), Kind::kTombstone)) return;
+  kept_.put(std::move(testimony));
+  make_due({subject});
 }
 
 void Witness::on_peer_lost(const net::Peer& peer) {
-  if (!last_ || std::ranges::count(caller_.replicas(), peer.address) == 0) return;
+  if (std::ranges::count(caller_.replicas(), peer.address) == 0) return;
+  make_due(std::exchange(settled_, {}));
+  if (!last_) return;
   if (to_ask_for_.size() > 1) to_ask_for_.pop_back();
   to_ask_for_.push_back(*last_);
   if (to_ask_for_.size() == 1) executor_.spawn(ask_for_outcomes());
 }
 
 Task<Reply> Witness::testify(Testimony testimony) {
-  const Hash job = Hash::from_bytes(testimony.job());
+  const Hash job = Hash::from_bytes(testimony.subject());
   Request request;
   *request.mutable_witness() = std::move(testimony);
   Reply reply;
@@ -42,6 +56,7 @@ Task<Reply> Witness::testify(Testimony testimony) {
     reply = co_await caller_.call(std::move(request), Duration{});
   } catch (const StoreError& error) {
     spdlog::debug("{}", error.what());
+    reply = failure_reply(error.kind(), error.what());
     reply.set_more(error.worth_retrying());
   }
   // Each loss is told once.
@@ -52,23 +67,46 @@ Task<Reply> Witness::testify(Testimony testimony) {
 Task<> Witness::ask_for_outcomes() {
   for (; !to_ask_for_.empty(); to_ask_for_.pop_front()) {
     Testimony testimony;
-    testimony.set_job(bytes_of(to_ask_for_.front()));
+    testimony.set_subject(bytes_of(to_ask_for_.front()));
     while ((co_await testify(testimony)).more()) co_await executor_.sleep(kOfferInterval / 4);
   }
 }
 
-Task<> Witness::offer_copies() {
-  while (!copies_.empty()) {
-    const Reply reply = co_await testify(copies_.front());
-    Testimony copy = std::move(copies_.front());
-    copies_.pop_front();
-    if (reply.more()) {
-      copies_.push_back(std::move(copy));
-      if (!reply.results_may_be_lost()) co_await executor_.sleep(kOfferInterval);
-    } else {
-      copied_bytes_ -= copy.ByteSizeLong();
-    }
+void Witness::make_due(std::set<Hash> subjects) {
+  due_.merge(subjects);
+  if (!due_.empty() && !std::exchange(is_offering_, true))
+    executor_.after({}, [this] { executor_.spawn(offer_due()); });
+}
+
+// It goes on at once only while that gets somewhere.
+Task<> Witness::offer_due() {
+  for (Hash subject; !due_.empty();) {
+    const auto next = due_.upper_bound(subject);
+    subject = due_.extract(next == due_.end() ? due_.begin() : next).value();
+    if (!co_await offer(subject)) co_await executor_.sleep(kOfferInterval);
   }
+  is_offering_ = false;
+}
+
+Task<bool> Witness::offer(Hash subject) {
+  Testimony brief = kept_.find(subject).value_or(Testimony());
+  const bool is_lasting = begins_with(brief, Kind::kUser);
+  for (Record& record : *brief.mutable_records()) {
+    if (!is_lasting) std::string().swap(*record.mutable_value());
+  }
+  Reply reply;
+  if (!brief.records().empty()) reply = co_await testify(std::move(brief));
+  bool has_given = false;
+  if (!reply.wanted().empty()) {
+    // A tombstone may have taken its place meanwhile.
+    if (std::optional<Testimony> whole = kept_.find(subject)) reply = co_await testify(std::move(*whole));
+    has_given = !failed(reply) && reply.wanted().empty();
+  }
+  keep(subject, reply);
+  if (reply.more()) due_.insert(subject);
+  if (is_lasting) settled_.insert(subject);
+  if (!is_lasting && !due_.contains(subject)) kept_.erase(subject);
+  co_return has_given || !reply.more();
 }
 
 }  // namespace lazuli::store

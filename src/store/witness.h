@@ -1,40 +1,52 @@
-// What a node remembers of the outcomes that the store has acknowledged to it. One thread.
+// What a node remembers of the writes that the store has acknowledged. One thread.
 //
-// Whenever it loses a replica, it asks for the last of them, so that a loss is told: see Note [Eras].
+// Whenever it loses a replica, it asks for the last outcome that it stored, so that a loss is told: see
+// Note [Eras].
 //
 // Note [Third copies]
-// While a replica is away, an outcome has only two copies. So the store hands the job's record and its
-// outcome to the root, unless the result has chunks. The node keeps them in memory, and offers them again
-// until all three replicas have the outcome, or the job is deleted. If both copies are lost first, these take
-// their place.
+// While a replica is away, a write has only two copies. So the store hands a job that ends to its root, and
+// the tombstone of one that is deleted to that node and a few others. A node offers these again until all
+// three replicas have them. If both copies are lost first, they take their place. A tombstone replaces the
+// node's copy of its job, and is never replaced.
+//
+// Note [Ended credentials]
+// A restore of all three replicas would make a credential good again that was revoked or replaced after the
+// backups. So every node is given a record that ends just that one, and keeps it for good. It offers these
+// when it starts, and whenever it loses a replica.
 #pragma once
 
 #include <deque>
 #include <optional>
 
 #include "store/rpc/replica_caller.h"
+#include "store/testimonies.h"
 
 namespace lazuli::store {
 
 class Witness {
  public:
-  Witness(Executor& executor, ReplicaCaller& caller) : executor_(executor), caller_(caller) {}
+  Witness(Executor& executor, ReplicaCaller& caller, std::filesystem::path folder);
 
   void on_acknowledged(const Hash& job, const Reply& reply);
+  void keep(Testimony testimony);
   void on_peer_lost(const net::Peer& peer);
 
  private:
+  void keep(const Hash& subject, const Reply& reply);
   Task<Reply> testify(Testimony testimony);
   Task<> ask_for_outcomes();
-  Task<> offer_copies();
+  void make_due(std::set<Hash> subjects);
+  Task<> offer_due();
+  Task<bool> offer(Hash subject);
 
   Executor& executor_;
   ReplicaCaller& caller_;
   std::optional<Hash> last_;
-  // A task works through each of these two, unless it is empty.
-  std::deque<Hash> to_ask_for_;
-  std::deque<Testimony> copies_;
-  size_t copied_bytes_ = 0;
+  std::deque<Hash> to_ask_for_;  // A task works through it, unless it is empty.
+  Testimonies kept_;
+  std::set<Hash> due_;      // To be offered.
+  std::set<Hash> settled_;  // Ended credentials that are not.
+  bool is_offering_ = false;
 };
 
 }  // namespace lazuli::store

@@ -38,6 +38,7 @@ def destroy_both_copies(replicas, destroy=shutil.rmtree):
     replicas.stop(2)
     job = replicas.save("precious")
     replicas.stop(0, 1, "node")
+    shutil.rmtree(replicas.folder / "node")
     replicas.node()
     for number in (0, 1):
         destroy(replicas.data(number))

@@ -84,6 +84,10 @@ class Ledger {
   }
   std::optional<Record> summary(const std::string& key) { return catalog().summary(key); }
   bool has(Kind kind, const Hash& folder) { return summary(key_of(kind, folder)).has_value(); }
+  Outcome::Kind outcome_of(const Hash& job) {
+    return outcome_kind(summary(key_of(Kind::kOutcome, job)).value_or(Record()));
+  }
+  bool has_ended(const Hash& job) { return outcome_of(job) != Outcome::NONE || has(Kind::kTombstone, job); }
   // Summaries, by key.
   std::vector<Record> scan(const std::string& prefix, const std::string& after_key = {},
                            size_t limit = kEveryRecord) {

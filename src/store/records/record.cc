@@ -31,7 +31,7 @@ Room room_needed(const Record& record) {
                      kind == Kind::kSerial || kind == Kind::kEpoch || kind == Kind::kPromise ||
                      kind == Kind::kProposal || kind == Kind::kDecision ||
                      (kind == Kind::kData && record.rank() > 0) ||
-                     (kind == Kind::kOutcome && record.rank() == Outcome::CANCELLED);
+                     (kind == Kind::kOutcome && outcome_kind(record) <= Outcome::CANCELLED);
   return frees ? Room::kLast : Room::kReserve;
 }
 

@@ -19,7 +19,7 @@ enum class Kind : char {  // Folder          Suffix            Rank            V
   kJobProposal = 'R',     // job                               ballot          JobRecord
   kProgram = 'P',         // upload                            0               Program
   kLease = 'L',           // job                               attempt, revision   Lease
-  kOutcome = 'O',         // job                               Outcome::Kind   Outcome
+  kOutcome = 'O',         // job                               round, kind     Outcome
   kTrace = 'T',           // job                               attempt         bytes
   kPreview = 'V',         // job             see remains.h     size in bytes   Manifest, of an unsaved result
   kPrinted = 'X',         // job                               its longest preview's size
@@ -49,6 +49,17 @@ std::string key_of(Kind kind, const Hash& folder, std::string_view suffix = {});
 bool is_key(std::string_view key);
 inline Kind kind_of(std::string_view key) { return static_cast<Kind>(key.front()); }
 inline Hash folder_of(std::string_view key) { return Hash::from_bytes(key.substr(1, sizeof(Hash))); }
+
+// Note [Taking back]
+// After a restore, or the loss of two disks, a saved result may lack chunks. Programs are pure, so the job
+// can make them again. Its outcome is then replaced by one of kind NONE, which means that it has not ended.
+// That begins a new round, all of whose outcomes outrank those of the last.
+inline constexpr uint64_t kRanksInRound = 8;
+// These take an outcome's record, which may be a summary.
+inline Outcome::Kind outcome_kind(const Record& outcome) {
+  return static_cast<Outcome::Kind>(outcome.rank() % kRanksInRound);
+}
+inline uint64_t round_of(const Record& outcome) { return outcome.rank() / kRanksInRound; }
 
 // How much of a disk is free: see kReserveBytes.
 enum class Room : uint8_t { kLast, kReserve, kPlenty };

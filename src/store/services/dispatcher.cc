@@ -64,7 +64,7 @@ Task<> Dispatcher::load() {
   for (const Record& summary : ledger_.scan(prefix_of(Kind::kUser))) note_user(folder_of(summary.key()));
   for (const Record& summary : ledger_.scan(prefix_of(Kind::kJob))) {
     const Hash id = folder_of(summary.key());
-    if (has_ended(id)) continue;
+    if (ledger_.has_ended(id)) continue;
     if (const auto record = ledger_.get_as<JobRecord>(summary.key())) track(id, *record);
   }
   if (!std::exchange(is_loaded_, true) && !ledger_.note().has_usual()) note_last_lease();
@@ -93,15 +93,11 @@ void Dispatcher::note_user(const Hash& folder) {
   }
 }
 
-bool Dispatcher::has_ended(const Hash& id) {
-  return ledger_.has(Kind::kOutcome, id) || ledger_.has(Kind::kTombstone, id);
-}
-
 Dispatcher::JobPointer Dispatcher::track(const Hash& id, const JobRecord& record) {
   if (jobs_.contains(id)) return jobs_.at(id);
   std::optional<Lease> lease;
   try {
-    if (has_ended(id)) return nullptr;
+    if (ledger_.has_ended(id)) return nullptr;
     lease = ledger_.get_as<Lease>(key_of(Kind::kLease, id));
   } catch (const StoreError& error) {
     // This must not fail a commit that has succeeded. A rescue reads both from a majority.
@@ -198,11 +194,16 @@ void Dispatcher::on_stored(const Record& record) {
   if (kind == Kind::kJob) track(id, decode<JobRecord>(record.value()));
   if (kind == Kind::kLease && jobs_.contains(id)) adopt(*jobs_.at(id), decode<Lease>(record.value()));
   if (kind == Kind::kUser) note_user(id);
-  if (kind == Kind::kOutcome && record.rank() == Outcome::SAVED) {
-    end(id, decode<Outcome>(record.value()).stats());
-  } else if (kind == Kind::kOutcome || kind == Kind::kTombstone) {
-    end(id);
-  }
+  if (kind == Kind::kOutcome) on_outcome(id, record);
+  if (kind == Kind::kTombstone) end(id);
+}
+
+void Dispatcher::on_outcome(const Hash& id, const Record& outcome) {
+  // It may have come late: see Note [Taking back].
+  if (round_of(outcome) < round_of(ledger_.summary(outcome.key()).value_or(Record()))) return;
+  if (outcome_kind(outcome) == Outcome::SAVED) return end(id, decode<Outcome>(outcome.value()).stats());
+  if (outcome_kind(outcome) != Outcome::NONE) return end(id);
+  if (const auto record = ledger_.get_as<JobRecord>(key_of(Kind::kJob, id))) track(id, *record);
 }
 
 void Dispatcher::on_left_out(const Record& record) {
@@ -226,9 +227,9 @@ void Dispatcher::stop(const net::Peer& node, const Hash& id, uint64_t attempt) {
   Request request;
   request.mutable_stop_root()->set_job(bytes_of(id));
   request.mutable_stop_root()->set_attempt(attempt);
-  const std::optional<Record> outcome = ledger_.summary(key_of(Kind::kOutcome, id));
-  request.mutable_stop_root()->set_keeps_remains(outcome && outcome->rank() != Outcome::SAVED);
-  request.mutable_stop_root()->set_has_ended(has_ended(id));
+  const Outcome::Kind outcome = ledger_.outcome_of(id);
+  request.mutable_stop_root()->set_keeps_remains(outcome != Outcome::NONE && outcome != Outcome::SAVED);
+  request.mutable_stop_root()->set_has_ended(ledger_.has_ended(id));
   rpc_.notify(node, request);
 }
 
@@ -247,7 +248,7 @@ void Dispatcher::on_report(const net::Peer& node, const Attempt& report) {
   const Hash id = Hash::from_bytes(report.job());
   const auto found = jobs_.find(id);
   if (found == jobs_.end()) {
-    if (has_ended(id)) return stop(node, id, report.attempt());
+    if (ledger_.has_ended(id)) return stop(node, id, report.attempt());
     if (strays_.insert(id).second) rpc_.executor().spawn(stop_if_lost(node, id, report.attempt()));
     return;
   }
@@ -293,7 +294,7 @@ void Dispatcher::on_peer_lost(const net::Peer& peer) {
 }
 
 Task<> Dispatcher::await_end(Hash id, Duration limit) {
-  if (has_ended(id)) co_return;
+  if (ledger_.has_ended(id)) co_return;
   const auto waiter = awaiting_end_.emplace(id, Future<bool>(rpc_.executor()));
   waiter->second.set_after(limit, false);
   co_await waiter->second;

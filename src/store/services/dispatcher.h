@@ -34,11 +34,6 @@
 
 namespace lazuli::store {
 
-inline uint64_t rank_of(const Lease& lease) {
-  constexpr int kRevisionBits = 24;
-  return (2 * lease.attempt() + (lease.is_over() ? 1 : 0)) << kRevisionBits | lease.revision();
-}
-
 // What a lease has kept of its roots' reports.
 Stats stats_of(const Lease& lease);
 
@@ -120,7 +115,7 @@ class Dispatcher {
   [[nodiscard]] Capacity usual_capacity() const;
   void plan();
   void end(const Hash& id, const std::optional<Stats>& saved = {});
-  bool has_ended(const Hash& id);
+  void on_outcome(const Hash& id, const Record& outcome);
   void stop(const net::Peer& node, const Hash& id, uint64_t attempt);
 
   Task<> stop_if_lost(net::Peer node, Hash id, uint64_t attempt);

@@ -18,6 +18,7 @@ constexpr double kLeastUnsavedPart = 0.02;
 
 std::string restart_cause(const Lease& lease, const Attempt& report) {
   if (!report.progress().loss().empty()) return report.progress().loss();
+  if (lease.lost_result()) return "the store had lost a part of its result";
   if (lease.is_over()) return "it had too little memory";
   return fmt::format("{}, which ran its main, {}", lease.node_name(),
                      report.is_abandoned() ? "gave it back" : "was lost");
@@ -117,8 +118,7 @@ Task<> Dispatcher::patrol() {
 }
 
 void Dispatcher::store_lease(const Job& job, const Lease& lease) {
-  rpc_.executor().spawn(try_to_write(
-      quorum_, make_record(key_of(Kind::kLease, job.id), rank_of(lease), lease.SerializeAsString())));
+  rpc_.executor().spawn(try_to_write(quorum_, lease_record(job.id, lease)));
 }
 
 void Dispatcher::save_spending(Job& job) {
@@ -281,6 +281,7 @@ Lease Dispatcher::next_lease(const Job& job) const {
     lease = old.renewed_lease();
     lease.clear_revision();
     lease.clear_is_over();
+    lease.clear_lost_result();
     lease.clear_awaits_nodes();
     lease.set_troubles(lease.troubles() + old.report.progress().troubles());
     lease.set_rollbacks(lease.rollbacks() + (lease.goes_back() ? 1 : 0));

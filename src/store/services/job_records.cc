@@ -11,7 +11,7 @@ JobView job_in(View view, const Hash& job) {
   if (seen.deleted) return seen;
   seen.job = seen.view.get<JobRecord>(Kind::kJob, job);
   seen.lease = seen.view.get<Lease>(Kind::kLease, job);
-  seen.outcome = seen.view.get<Outcome>(Kind::kOutcome, job);
+  seen.outcome = outcome_in(seen.view.find(Kind::kOutcome, job));
   return seen;
 }
 
@@ -21,6 +21,20 @@ Record chunk_record(const Hash& folder, std::string data) {
   if (data.size() > kChunkBytes) refuse("a chunk has more than {} bytes", kChunkBytes);
   std::string key = key_of(Kind::kChunk, folder, Hash::of(data).view());
   return make_record(std::move(key), 0, std::move(data));
+}
+
+Record lease_record(const Hash& job, const Lease& lease) {
+  return make_record(key_of(Kind::kLease, job), rank_of(lease), lease.SerializeAsString());
+}
+
+Record outcome_record(const Hash& job, uint64_t round, const Outcome& outcome) {
+  return make_record(key_of(Kind::kOutcome, job), round * kRanksInRound + outcome.kind(),
+                     encode_alike(outcome));
+}
+
+std::optional<Outcome> outcome_in(const Record* record) {
+  if (record == nullptr || outcome_kind(*record) == Outcome::NONE) return std::nullopt;
+  return decode<Outcome>(record->value());
 }
 
 Task<bool> has_tombstone(Quorum& quorum, Hash folder) {
@@ -73,7 +87,8 @@ Task<> settle(Quorum& quorum, Hash job, Outcome outcome, std::optional<uint64_t>
     reject("the job has another root");
   if (!is_result) co_await gather_output(quorum, job);
   if (outcome.root().empty() && seen.lease) outcome.set_root(seen.lease->node_name());
-  co_await quorum.write(make_record(key_of(Kind::kOutcome, job), outcome.kind(), encode_alike(outcome)));
+  const Record* last = seen.view.find(Kind::kOutcome, job);
+  co_await quorum.write(outcome_record(job, last == nullptr ? 0 : round_of(*last), outcome));
 }
 
 }  // namespace lazuli::store

@@ -22,7 +22,16 @@ inline std::optional<Hash> upload_of(const JobRecord& job) {
   return Hash::from_bytes(job.input().folder());
 }
 
+inline uint64_t rank_of(const Lease& lease) {
+  constexpr int kRevisionBits = 24;
+  return (2 * lease.attempt() + (lease.is_over() ? 1 : 0)) << kRevisionBits | lease.revision();
+}
+
 Record chunk_record(const Hash& folder, std::string data);
+Record lease_record(const Hash& job, const Lease& lease);
+Record outcome_record(const Hash& job, uint64_t round, const Outcome& outcome);
+// Nothing for null, or for one that has been taken back.
+std::optional<Outcome> outcome_in(const Record* record);
 
 // By the best of two answers.
 Task<bool> has_tombstone(Quorum& quorum, Hash folder);

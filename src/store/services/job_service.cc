@@ -45,6 +45,24 @@ Task<JobView> JobService::look_up(const net::Identity& identity, Hash id, bool f
   co_return seen;
 }
 
+Task<> JobService::renew_if_lost(Hash id, const JobView& seen, bool& is_stale) {
+  if (!co_await has_lost_chunks(quorum_, seen.outcome.value().result())) co_return;
+  is_stale = true;
+  co_await take_back_lost_result(quorum_, id, seen);
+}
+
+Task<JobView> JobService::look_up_whole(const net::Identity& identity, Hash id, bool followed) {
+  JobView seen = co_await look_up(identity, id, followed);
+  const auto is_here = [&](const std::string& hash) {
+    return ledger_.summary(key_of(Kind::kChunk, id, hash)).has_value();
+  };
+  if (!seen.outcome || std::ranges::all_of(seen.outcome->result().chunks(), is_here)) co_return seen;
+  bool is_stale = false;
+  co_await succeeds(renew_if_lost(id, seen, is_stale));
+  if (is_stale) seen = co_await look_up(identity, id, followed);
+  co_return seen;
+}
+
 JobStatus JobService::status_of(const Hash& id, const JobRecord& job, const std::optional<Lease>& lease,
                                 const std::optional<Outcome>& outcome) const {
   JobStatus status;
@@ -105,11 +123,11 @@ Task<Reply> JobService::status(const net::Identity& identity, const GetStatus& r
   const Hash id = Hash::from_bytes(request.job());
   // The job may have ended without this replica having room to note it.
   if (request.linger() && ledger_.room() == Room::kLast) {
-    const JobView seen = co_await look_up(identity, id, request.followed());
+    const JobView seen = co_await look_up_whole(identity, id, request.followed());
     if (seen.outcome) co_return report(id, seen, true);
   }
   if (request.linger()) co_await dispatcher_.await_end(id, kLinger);
-  const JobView seen = co_await look_up(identity, id, request.followed());
+  const JobView seen = co_await look_up_whole(identity, id, request.followed());
   Reply reply = report(id, seen, request.linger());
   if (seen.outcome && seen.outcome->kind() != Outcome::SAVED && seen.lease &&
       !ledger_.has(Kind::kPreview, id) && dispatcher_.lists_node_of(*seen.lease)) {
@@ -163,8 +181,7 @@ Task<Reply> JobService::list(const net::Identity& identity, const Page& page) {
     const auto job = ledger_.get_as<JobRecord>(summary.key());
     if (!job || !may_see(identity, *job)) continue;
     const std::optional<Record> stored = ledger_.get(key_of(Kind::kOutcome, id));
-    std::optional<Outcome> outcome;
-    if (stored) outcome = decode<Outcome>(stored->value());
+    const std::optional<Outcome> outcome = outcome_in(stored ? &*stored : nullptr);
     const auto lease = ledger_.get_as<Lease>(key_of(Kind::kLease, id));
     // Those reads may have met its deletion.
     if (ledger_.has(Kind::kTombstone, id)) continue;
@@ -268,13 +285,7 @@ Task<Reply> JobService::save(const Save& request) {
     reject("a part of the result has been lost");
   const Hash id = Hash::from_bytes(request.job());
   co_await settle(quorum_, id, request.outcome(), request.attempt());
-  Reply reply;
-  if (!quorum_.lacks_third() || !request.outcome().result().chunks().empty()) co_return reply;
-  const JobView seen = co_await read_job(quorum_, id);
-  if (seen.job && seen.outcome && seen.outcome->result().chunks().empty()) {
-    for (const Kind kind : {Kind::kOutcome, Kind::kJob}) *reply.add_records() = *seen.view.find(kind, id);
-  }
-  co_return reply;
+  co_return co_await witnesses_.copy_of(id);
 }
 
 Task<> JobService::put_remains(const Attempt& remains) {
@@ -330,7 +341,7 @@ Task<Reply> JobService::unsaved_output(const JobView& seen, const GetOutput& req
 
 Task<Reply> JobService::output(const net::Identity& identity, const GetOutput& request) {
   const Hash id = Hash::from_bytes(request.job());
-  const JobView seen = co_await look_up(identity, id, request.followed());
+  const JobView seen = co_await look_up_whole(identity, id, request.followed());
   Reply reply = report(id, seen, true);
   Reply source;
   if (reply.jobs(0).state() == SAVED) {
@@ -406,7 +417,7 @@ Task<JobRecord> JobService::remove(const net::Identity& identity, const Remove& 
   JobView seen = co_await read_for(identity, id);
   if (const auto remains = seen.view.get<JobRecord>(Kind::kTombstone, id)) {
     co_await quorum_.write_back(seen.view);
-    co_await remove_upload(*remains);
+    co_await finish_removal(*seen.view.find(Kind::kTombstone, id), seen);
     if (request.is_retry() && !remains->user().empty()) co_return JobRecord();
     deleted_job(id);
   }
@@ -419,14 +430,21 @@ Task<JobRecord> JobService::remove(const net::Identity& identity, const Remove& 
   remains.set_cpu_seconds(cpu_seconds_of_all_runs(seen.outcome->stats()));
   if (const std::optional<Hash> upload = upload_of(*seen.job))
     remains.mutable_input()->set_folder(bytes_of(*upload));
-  co_await quorum_.write(make_record(key_of(Kind::kTombstone, id), 0, remains.SerializeAsString()));
-  co_await remove_upload(remains);
+  const Record grave = make_record(key_of(Kind::kTombstone, id), 0, remains.SerializeAsString());
+  co_await quorum_.write(grave);
+  co_await finish_removal(grave, seen);
   co_return *seen.job;
 }
 
 // Only once the job's tombstone is at a majority: of two records in one write, either may be stored alone.
-Task<> JobService::remove_upload(const JobRecord& remains) {
-  if (remains.has_input()) co_await quorum_.write(tombstone(Hash::from_bytes(remains.input().folder())));
+Task<> JobService::finish_removal(Record grave, const JobView& seen) {
+  const auto remains = decode<JobRecord>(grave.value());
+  std::vector<Record> tombstones{std::move(grave)};
+  if (remains.has_input()) {
+    tombstones.push_back(tombstone(Hash::from_bytes(remains.input().folder())));
+    co_await quorum_.write(tombstones.back());
+  }
+  co_await witnesses_.tell_deletion(std::move(tombstones), seen);
 }
 
 }  // namespace lazuli::store

@@ -8,6 +8,7 @@
 #include "store/services/disk_shares.h"
 #include "store/services/dispatcher.h"
 #include "store/services/key_index.h"
+#include "store/services/witness_service.h"
 
 namespace lazuli::store {
 
@@ -18,12 +19,13 @@ inline bool may_see(const net::Identity& identity, const JobRecord& job) {
 class JobService {
  public:
   JobService(Executor& executor, Ledger& ledger, Merger& merger, Quorum& quorum, Dispatcher& dispatcher,
-             DiskShares& shares)
+             DiskShares& shares, WitnessService& witnesses)
       : ledger_(ledger),
         merger_(merger),
         quorum_(quorum),
         dispatcher_(dispatcher),
         shares_(shares),
+        witnesses_(witnesses),
         keys_(executor, ledger, quorum) {}
 
   Task<Reply> status(const net::Identity& identity, const GetStatus& request);
@@ -55,13 +57,16 @@ class JobService {
   Task<JobView> read_for(const net::Identity& identity, Hash id, bool followed = false);
   // The job exists and is the asker's, and what is returned is at a majority.
   Task<JobView> look_up(const net::Identity& identity, Hash id, bool followed = false);
+  // Likewise, but a result that has lost chunks is first taken back.
+  Task<JobView> look_up_whole(const net::Identity& identity, Hash id, bool followed);
+  Task<> renew_if_lost(Hash id, const JobView& seen, bool& is_stale);
   [[nodiscard]] Reply report(const Hash& id, const JobView& seen, bool waiting) const;
   [[nodiscard]] bool may_show(const View& view, const JobRecord& job) const;
   Task<uint64_t> bytes_on_their_way(Hash id, Lease lease);
   Task<Reply> unsaved_output(const JobView& seen, const GetOutput& request);
   Task<> share_outcomes(Reply& page, std::vector<Record> unshared);
   Task<> drop_uncertain(Reply& page);
-  Task<> remove_upload(const JobRecord& remains);
+  Task<> finish_removal(Record grave, const JobView& seen);
   Task<JobRecord> fetch_job(const net::Identity& identity, Hash id);
   Task<std::optional<std::string>> find_chunk(const Manifest& manifest, uint64_t index);
   Task<Reply> chunk_of(const Manifest& manifest, uint64_t index);
@@ -71,6 +76,7 @@ class JobService {
   Quorum& quorum_;
   Dispatcher& dispatcher_;
   DiskShares& shares_;
+  WitnessService& witnesses_;
   KeyIndex keys_;
 };
 

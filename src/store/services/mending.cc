@@ -1,6 +1,6 @@
 #include "store/services/mending.h"
 
-#include "store/services/job_records.h"
+#include <spdlog/spdlog.h>
 
 namespace lazuli::store {
 namespace {
@@ -45,6 +45,37 @@ Task<Mended> mend_chunks(Quorum& quorum, const Manifest& manifest, Hash folder, 
   // A write into a deleted folder succeeds, and stores nothing.
   if (co_await has_tombstone(quorum, folder)) co_return Mended::kLost;
   co_return keys.empty() ? Mended::kWhole : Mended::kPartly;
+}
+
+Task<bool> take_back_lost_result(Quorum& quorum, Hash id, const JobView& seen) {
+  const JobRecord& job = seen.job.value();
+  const Outcome& outcome = seen.outcome.value();
+  if (!co_await has_lost_chunks(quorum, outcome.result())) co_return false;
+  if (co_await has_lost_chunks(quorum, job.input())) co_return false;
+  std::vector<std::string> parts;
+  if (job.program().empty()) parts.push_back(key_of(Kind::kProgram, Hash::from_bytes(job.input().folder())));
+  for (const DataVersion& data : job.data())
+    parts.push_back(key_of(Kind::kChunk, Hash::from_bytes(data.folder()), data.hash()));
+  for (const std::string& part : parts) {
+    if (!co_await quorum.fetch(part)) co_return false;
+  }
+  if (co_await has_tombstone(quorum, id)) co_return false;
+
+  // The job has its limits anew.
+  if (seen.lease) {
+    Lease lease;
+    lease.set_attempt(seen.lease->attempt() + kReplicas);
+    lease.set_node(seen.lease->node());
+    lease.set_node_name(seen.lease->node_name());
+    lease.set_starts(seen.lease->starts());
+    lease.set_cpu_seconds(cpu_seconds_of_all_runs(outcome.stats()));
+    lease.set_is_over(true);
+    lease.set_lost_result(true);
+    co_await quorum.write(lease_record(id, lease));
+  }
+  co_await quorum.write(outcome_record(id, round_of(*seen.view.find(Kind::kOutcome, id)) + 1, {}));
+  spdlog::warn("job {} has lost a part of its result, and runs again", id.hex());
+  co_return true;
 }
 
 }  // namespace lazuli::store

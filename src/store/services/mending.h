@@ -3,7 +3,7 @@
 // thread.
 #pragma once
 
-#include "store/records/quorum.h"
+#include "store/services/job_records.h"
 
 namespace lazuli::store {
 
@@ -19,6 +19,10 @@ Task<Mended> mend_chunks(Quorum& quorum, const Manifest& manifest, Hash folder, 
 
 // Whether one is certainly on no replica. It writes nothing, so it works on full disks. Throws StoreError.
 Task<bool> has_lost_chunks(Quorum& quorum, const Manifest& manifest);
+
+// Puts a saved job back in the queue, if its result has lost a chunk and it has all that it needs to run: see
+// Note [Taking back]. Returns whether it did. Throws StoreError.
+Task<bool> take_back_lost_result(Quorum& quorum, Hash id, const JobView& seen);
 
 // Has the client send its request again.
 inline Reply reply_to_go_on() {

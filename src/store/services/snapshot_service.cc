@@ -71,7 +71,7 @@ void SnapshotService::require_room(uint64_t bytes) const {
 
 Task<> SnapshotService::commit(Hash job, SnapshotSlot slot) {
   if (slot.number() >= kSnapshotSlots || slot.rank() >= kDeletedRank) refuse("a snapshot is malformed");
-  if (ledger_.has(Kind::kOutcome, job) || ledger_.has(Kind::kTombstone, job)) reject("the job has ended");
+  if (ledger_.has_ended(job)) reject("the job has ended");
   const auto lease = ledger_.get_as<Lease>(key_of(Kind::kLease, job));
   if (lease && lease->attempt() > slot.rank() >> kEpochBits) reject("the job has another root");
   Record record = record_of(job, slot);
@@ -164,7 +164,7 @@ bool SnapshotService::is_folder_unused(const Hash& job) {
   if (std::ranges::any_of(ledger_.scan(key_of(Kind::kSnapshot, job)), names_it) ||
       std::ranges::any_of(ledger_.scan(prefix_of(Kind::kSnapshot)), names_it))
     return false;
-  if (!merger_.merged() || (!ledger_.has(Kind::kOutcome, job) && !ledger_.has(Kind::kTombstone, job)))
+  if (!merger_.merged() || !ledger_.has_ended(job))
     unavailable("this replica cannot tell whether the job has ended");
   return true;
 }
@@ -198,13 +198,13 @@ Task<> SnapshotService::sweep() {
 
 // A job that has no record was to resume another under an earlier release, and was never made.
 Task<> SnapshotService::sweep_job(Hash job) {
-  const std::optional<Record> outcome = ledger_.summary(key_of(Kind::kOutcome, job));
-  if (!outcome && ledger_.has(Kind::kJob, job)) co_return;
-  if (!outcome) {
+  const Outcome::Kind outcome = ledger_.outcome_of(job);
+  if (outcome == Outcome::NONE) {
+    if (ledger_.has(Kind::kJob, job)) co_return;
     if (co_await quorum_.fetch(key_of(Kind::kJob, job))) co_return;
   }
-  if (!outcome || outcome->rank() < Outcome::PROGRAM_FAILURE) {
-    const std::string key = slot_key(job, outcome ? kStopMark : kOrphanMark);
+  if (outcome < Outcome::PROGRAM_FAILURE) {
+    const std::string key = slot_key(job, outcome == Outcome::NONE ? kOrphanMark : kStopMark);
     const std::optional<Record> mark = ledger_.summary(key);
     if (mark && clock_.unix_ms() < mark->rank() + kStoppedLife / 1ms) co_return;
     const View view = co_await quorum_.read({});

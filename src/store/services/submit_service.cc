@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "store/repeats.h"
+
 namespace lazuli::store {
 namespace {
 
@@ -17,21 +19,6 @@ constexpr Duration kCountPatience = 200ms;
 }
 
 bool is_saved(const JobView& seen) { return seen.outcome && seen.outcome->kind() == Outcome::SAVED; }
-
-// Whether a put or a push explains why a repeat differs from its job: see Note [Repeats].
-bool may_stand_for(const JobRecord& job, const Commit& repeat) {
-  if (!repeat.is_origin_given() || !std::ranges::equal(job.arguments(), repeat.arguments()) ||
-      !std::ranges::equal(job.data(), repeat.data(), {}, &DataVersion::name, &DataVersion::name))
-    return false;
-  std::vector<uint64_t> versions;
-  for (const Source& source : repeat.program().sources()) {
-    if (source.version() != 0) versions.push_back(source.version());
-  }
-  if (!std::ranges::equal(job.pinned(), versions, {}, &ModuleVersion::version)) return true;
-  Commit earlier = repeat;
-  *earlier.mutable_data() = job.data();
-  return job.content() == content_of(job.user(), earlier).view();
-}
 
 }  // namespace
 
@@ -80,7 +67,7 @@ uint64_t SubmitService::stamp(uint64_t client_ms, const View& view) const {
   return std::clamp(client_ms, earliest_clock(sound), latest_clock(sound));
 }
 
-// A job that has been saved needs only its result.
+// A job that has been saved needs only its result, or else all that makes it again.
 Task<Mended> SubmitService::mend(const Commit& request, Hash upload, const JobView& seen) {
   if (!seen.job) co_return co_await mend_chunks(quorum_, request.input(), upload, upload);
   const JobRecord& job = *seen.job;
@@ -102,7 +89,10 @@ Task<Mended> SubmitService::mend(const Commit& request, Hash upload, const JobVi
   if (mended == Mended::kPartly || !is_saved(seen)) co_return mended;
   const Manifest& result = seen.outcome.value().result();
   if (result.chunks().empty()) co_return Mended::kWhole;
-  co_return co_await mend_chunks(quorum_, result, Hash::from_bytes(result.folder()), upload);
+  mended = co_await mend_chunks(quorum_, result, Hash::from_bytes(result.folder()), upload);
+  if (mended != Mended::kLost) co_return mended;
+  const Hash id = job_id(job.user(), request);
+  co_return co_await take_back_lost_result(quorum_, id, seen) ? Mended::kWhole : Mended::kLost;
 }
 
 JobRecord SubmitService::describe(const net::Identity& identity, const Commit& request,
@@ -203,6 +193,28 @@ Task<JobRecord> SubmitService::create(const net::Identity& identity, const Commi
   co_return job;
 }
 
+// For a repeat that differs from its job: see Note [Repeats].
+Task<> SubmitService::require_same_work(Hash id, const JobRecord& job, Commit repeat) {
+  Program program;
+  try {
+    program = decode<Program>(co_await read_program(quorum_, job));
+  } catch (const StoreError& error) {
+    throw StoreError(StoreError::Kind::kUnknown, error.what());
+  }
+  const auto is_newer = [&](const Source& source) {
+    const Source* then = find_source(program, source.module());
+    return source.version() != 0 && then != nullptr && then->version() != source.version();
+  };
+  const bool has_newer_code = std::ranges::any_of(repeat.program().sources(), is_newer);
+  const bool has_same_files = have_same_own_files(program, repeat.program());
+  *repeat.mutable_program() = std::move(program);
+  *repeat.mutable_data() = job.data();
+  if (has_same_files && job.content() == content_of(job.user(), repeat).view()) co_return;
+  if (!has_newer_code) refuse_other_work(id);
+  // The client did not find the job, so it sent the files and the input that the newer code needs.
+  throw StoreError(StoreError::Kind::kUnknown, "an earlier try has just made the job, with older modules");
+}
+
 Task<Reply> SubmitService::commit(const net::Identity& identity, const Commit& request) {
   const Hash id = job_id(acting_user(identity, request.user()), request);
   const JobView seen = co_await read_job(quorum_, id);
@@ -234,8 +246,9 @@ Task<Reply> SubmitService::commit(const net::Identity& identity, const Commit& r
   Reply reply;
   reply.set_is_repeat(job.input().folder() != upload.view());
   reply.set_is_outdated(!request.origin().empty() && job.content() != content_of(job.user(), request).view());
-  if (reply.is_outdated() && !may_stand_for(job, request))
-    refuse("job {} has this --id, with other code, data or input: submit it with another --id", id.hex());
+  if (request.is_origin_given() ? !has_asked_versions(job, request) : reply.is_outdated())
+    refuse_other_work(id);
+  if (reply.is_outdated()) co_await require_same_work(id, job, request);
   co_return reply;
 }
 

@@ -58,6 +58,7 @@ class SubmitService {
 
  private:
   Task<JobRecord> create(const net::Identity& identity, const Commit& request, Hash id, const JobView& seen);
+  Task<> require_same_work(Hash id, const JobRecord& job, Commit repeat);
   Task<> require_place(std::string user);
   Task<Mended> mend(const Commit& request, Hash upload, const JobView& seen);
   [[nodiscard]] uint64_t stamp(uint64_t client_ms, const View& view) const;

@@ -34,7 +34,7 @@ Task<Reply> UsageService::answer(const net::Identity& identity, const GetUsage& 
   reply.set_more(ids.size() == kPageRecords);
   for (const Hash& id : ids) {
     reply.set_next_page(bytes_of(id));
-    if (request.jobs() == GetUsage::ALL || !ledger_.has(Kind::kOutcome, id))
+    if (request.jobs() == GetUsage::ALL || !ledger_.has_ended(id))
       count(id, identity, *reply.mutable_usage());
   }
   co_return reply;
@@ -54,7 +54,7 @@ void UsageService::count(const Hash& id, const net::Identity& identity, Usage& u
   account.set_cpu_seconds(account.cpu_seconds() + job->cpu_seconds());
   if (is_deleted) return;
   const JobStatus status =
-      jobs_.status_of(id, *job, held.get<Lease>(Kind::kLease, id), held.get<Outcome>(Kind::kOutcome, id));
+      jobs_.status_of(id, *job, held.get<Lease>(Kind::kLease, id), outcome_in(held.find(Kind::kOutcome, id)));
   account.set_cpu_seconds(account.cpu_seconds() + cpu_seconds_of_all_runs(status.stats()));
   if (is_finished(status.state())) return;
   JobStatus& shown = *usage.add_unfinished() = public_part(status);

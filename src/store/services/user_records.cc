@@ -2,6 +2,11 @@
 
 namespace lazuli::store {
 
+Record user_record(const User& user) {
+  return make_record(key_of(Kind::kUser, Hash::of(user.name())), 2 * user.serial() + (user.revoked() ? 1 : 0),
+                     user.SerializeAsString());
+}
+
 Task<UserView> read_user(Quorum& quorum, std::string name) {
   const Hash folder = Hash::of(name);
   UserView seen{co_await quorum.read({key_of(Kind::kUser, folder)})};

@@ -12,6 +12,7 @@ struct UserView {
   User user;  // Without a name if there is none.
 };
 
+Record user_record(const User& user);
 // Does not write back.
 Task<UserView> read_user(Quorum& quorum, std::string name);
 

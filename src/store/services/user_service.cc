@@ -73,8 +73,9 @@ Task<Reply> UserService::set_user(const SetUser& request, bool revoked) {
   user.set_serial(request.serial());
   user.set_revoked(revoked);
   if (!revoked) user.set_last_revocation(known.revoked() ? known.serial() : known.last_revocation());
-  co_await quorum_.write(make_record(key_of(Kind::kUser, Hash::of(name)),
-                                     2 * user.serial() + (revoked ? 1 : 0), user.SerializeAsString()));
+  co_await quorum_.write(user_record(user));
+  if (!known.name().empty() && !known.revoked() && known.serial() < user.serial())
+    co_await witnesses_.tell_end_of_credential(known, revoked);
   co_await pushes_.end_pushes(name);
   if (revoked) co_await dispatcher_.cancel_jobs(user);
   if (!known.name().empty()) co_await data_.end_puts(user);

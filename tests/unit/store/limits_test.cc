@@ -30,12 +30,15 @@ TEST(Limits, ALossThatNothingHasSeenIsTold) {
   KNOWN_BUG(EXPECT_TRUE(world.store.replica(2).counters().results_may_be_lost), "results_may_be_lost");
 }
 
-TEST(Limits, AResultThatWasSavedWhileTheBackupsRanIsWhole) {
+TEST(Limits, ADeletionOutlivesARestoreOfAllThree) {
   DataWorld world(1, 1);
-  const Hash job = world.submit({.output_bytes = kChunkBytes});
+  const Hash job = world.submit({});
   world.wait(job);
-  world.lose_all(Kind::kChunk);
-  KNOWN_BUG(EXPECT_EQ(exit_of([&] { world.finish(job); }), "0"), "no longer in the store");
+  world.network.run_for(1s);
+  const MemoryTable backup = world.store.disk(0).table();
+  world.run(world.admin(), world.admin().session->remove(job));
+  world.restart_all([&](size_t replica) { world.store.disk(replica).table() = backup; });
+  KNOWN_BUG(EXPECT_NE(exit_of([&] { world.status(job); }), "0"), "world.status(job)");
 }
 
 // Replica 0 is as it was at the snapshot. Replica 1 has missed the deletion that it took with replica 2

@@ -23,12 +23,16 @@ TEST(Repeats, OneMendsTheInputAndTheProgramOfItsJob) {
   }
 }
 
-TEST(Repeats, OneWhoseJobHasLostItsResultIsRefused) {
+TEST(Repeats, OneWhoseJobHasLostItsResultAndItsInputRunsItAgain) {
   DataWorld world;
-  const Toy toy{.output_bytes = kChunkBytes, .key = "k"};
-  world.wait(world.submit(toy));
+  const Toy toy{
+      .text = "input", .output_bytes = kChunkBytes, .input = toy_bytes("in", kChunkBytes), .key = "k"};
+  const Hash job = world.submit(toy);
+  world.wait(job);
   world.lose_all(Kind::kChunk);
-  EXPECT_THAT(exit_of([&] { world.submit(toy); }), HasSubstr("has lost its result"));
+  EXPECT_THAT(exit_of([&] { world.result(job); }), HasSubstr("no longer in the store"));
+  EXPECT_EQ(world.submit(toy), job);
+  EXPECT_TRUE(world.finish(job) == toy.output());
 }
 
 class AfterLostContact : public testing::Test {
@@ -38,21 +42,34 @@ class AfterLostContact : public testing::Test {
     push("one");
   }
 
-  void push(const std::string& text) {
-    world.run(world.admin(), push_one(*world.admin().session, source_of("Lib", text), ""));
+  void push(const std::string& text, const std::string& import = {}) {
+    Source source = source_of("Lib", text);
+    if (!import.empty()) source.add_imports(import);
+    if (!import.empty())
+      world.run(world.admin(), push_one(*world.admin().session, source_of(import, "pushed"), ""));
+    world.run(world.admin(), push_one(*world.admin().session, source, ""));
   }
   Hash submit(const Toy& toy) {
     Submission submission = toy.submission();
     submission.program.mutable_sources(0)->add_imports("Lib");
     submission.data = data;
+    submission.versions = pins;
+    submission.find_modules = [this](const std::vector<std::string>& names, Program& program) {
+      for (const std::string& name : names) {
+        if (files.contains(name)) *program.add_sources() = source_of(name, files.at(name));
+      }
+    };
     return world.run(world.admin(), world.admin().session->submit(submission, ""));
   }
+  void expect_other_work(const Toy& toy) {
+    EXPECT_THAT(exit_of([&] { submit(toy); }), testing::MatchesRegex("69: .*with other code.*"));
+  }
   // No write of that kind succeeds. Returns the key that the message asks for.
-  std::string lose_contact_at(char kind) {
+  std::string lose_contact_at(char kind, const Toy& toy = {}) {
     tap_requests(world, [=](const net::Address&, const net::Message&, const Request& request) {
       return !writes(request, kind);
     });
-    message = exit_of([&] { submit({}); });
+    message = exit_of([&] { submit(toy); });
     world.network.set_tap(nullptr);
     EXPECT_THAT(message, testing::StartsWith("75: "));
     return message.substr(message.rfind(' ') + 1);
@@ -61,6 +78,8 @@ class AfterLostContact : public testing::Test {
 
   DataWorld world;
   Versions data{{"t", 0}};
+  Versions pins;
+  std::map<std::string, std::string> files;
   std::string message;
 };
 
@@ -101,6 +120,68 @@ TEST_F(AfterLostContact, NoSubmissionIsGivenAJobThatDoesOtherWork) {
   EXPECT_THAT(exit_of([&] { submit({.output_bytes = 1, .key = key}); }), HasSubstr("with other code"));
   data["t"] = 1;
   EXPECT_THAT(exit_of([&] { submit({.key = plain}); }), HasSubstr("with other code"));
+}
+
+TEST_F(AfterLostContact, NorAfterAPush) {
+  const std::string key = lose_contact_at('J', {.text = "input", .input = "first"});
+  push("two");
+  const Hash job = submit({.text = "input", .input = "first", .key = key});
+  expect_other_work({.text = "input", .input = "second", .key = key});
+  expect_other_work({.text = "input, edited", .input = "first", .key = key});
+  EXPECT_EQ(submit({.text = "input", .input = "first", .key = key}), job);
+  EXPECT_TRUE(receipt().is_outdated);
+}
+
+TEST_F(AfterLostContact, NorIfItIsTheOneThatMakesTheJob) {
+  const std::string key = lose_contact_at('J', {.text = "input", .input = "first"});
+  push("two");
+  const Toy other{.text = "input", .input = "second", .key = key};
+  EXPECT_NE(exit_of([&] { submit(other); }), "0");
+  expect_other_work(other);
+}
+
+TEST_F(AfterLostContact, NorIfItNamesOtherVersions) {
+  const std::string key = lose_contact_at('J');
+  const Hash job = submit({.key = key});
+  push("two");
+  world.put("t", "two");
+  pins["Lib"] = 2;
+  expect_other_work({.key = key});
+  pins["Lib"] = 1;
+  data["t"] = 2;
+  expect_other_work({.key = key});
+  data = {{"misspelt", 0}};
+  expect_other_work({.key = key});
+  data = {{"t", 1}};
+  EXPECT_EQ(submit({.key = key}), job);
+  EXPECT_FALSE(receipt().is_outdated);
+}
+
+TEST_F(AfterLostContact, NorAfterItsDataWasDeleted) {
+  push("two", "Own");
+  files["Own"] = "mine";
+  const std::string key = lose_contact_at('J', {.text = "input"});
+  const Hash job = submit({.text = "input", .key = key});
+  world.remove_data("t");
+  expect_other_work({.text = "input", .input = "where there was none", .key = key});
+  for (const char* text : {"edited", "wrong"}) {
+    files["Own"] = text;
+    expect_other_work({.text = "input", .key = key});
+  }
+  files["Own"] = "mine";
+  EXPECT_EQ(submit({.text = "input", .key = key}), job);
+}
+
+TEST_F(AfterLostContact, APushMayChangeWhichFilesAndInputTheProgramUses) {
+  push("two", "Own");
+  files = {{"Own", "mine"}, {"Other", "also mine"}};
+  Toy toy{.input = "unread"};
+  toy.key = lose_contact_at('J', toy);
+  push("input", "Other");
+  EXPECT_THAT(exit_of([&] { submit(toy); }), testing::EndsWith("repeat the command with --id " + toy.key));
+  EXPECT_THAT(message, HasSubstr(submit(toy).hex()));
+  files["Own"] = "edited";
+  expect_other_work(toy);
 }
 
 TEST(Repeats, AJobWithoutAnOriginIsFoundByItsKey) {

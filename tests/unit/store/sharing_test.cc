@@ -161,6 +161,8 @@ TEST_F(Sharing, AnOldDiskBesideOneThatMissedItRevivesNeitherACredentialNorAJob) 
   world.store.kill(1);
   world.store.kill(2);
   world.store.disk(1).table() = backup;
+  // They would give both back.
+  for (size_t node = 0; node < world.nodes.size(); ++node) world.start_node(node);
   world.store.start(0);
   world.store.start(1);
 

@@ -334,15 +334,15 @@ TEST_F(SqliteDiskTest, AnEarlierFormatVersionRisesWithTheNoteOrNotAtAll) {
       if (is_cut_short) throw Error("cut short");
     });
     EXPECT_EQ(disk->synced().note().empty(), is_cut_short);
-    EXPECT_EQ(closed_file()[kLastByteOfUserVersion], is_cut_short ? 1 : 2);
+    EXPECT_EQ(closed_file()[kLastByteOfUserVersion], is_cut_short ? 1 : 3);
   }
 }
 
 TEST_F(SqliteDiskTest, AnotherFormatVersionIsRefusedAndKept) {
   std::string bytes = closed_file();
-  bytes[kLastByteOfUserVersion] = 3;
+  bytes[kLastByteOfUserVersion] = 4;
   replace_file(folder / "store.db", bytes);
-  EXPECT_THAT([&] { reopen(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("format version 3")));
+  EXPECT_THAT([&] { reopen(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("format version 4")));
   EXPECT_TRUE(closed_file() == bytes);
 }
 

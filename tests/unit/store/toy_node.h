@@ -85,8 +85,10 @@ struct ToyLog {
 class ToyNode : public net::Process, NodeLink::Listener {
  public:
   ToyNode(net::Transport& transport, std::vector<net::Address> replicas, std::string name, ToyLog& log,
-          Crash crash = {})
-      : link_(transport, std::move(replicas), std::move(name), *this), log_(log), crash_(std::move(crash)) {}
+          Crash crash = {}, std::filesystem::path folder = {})
+      : link_(transport, std::move(replicas), std::move(name), *this, std::move(folder)),
+        log_(log),
+        crash_(std::move(crash)) {}
 
   void on_message(net::Message message, Time now) override { link_.on_message(message, now); }
   void on_peer_lost(const net::Peer& peer, Time now) override { link_.on_peer_lost(peer, now); }

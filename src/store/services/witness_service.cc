@@ -1,0 +1,132 @@
+#include "store/services/witness_service.h"
+
+#include "store/services/user_records.h"
+#include "store/testimonies.h"
+
+namespace lazuli::store {
+namespace {
+
+constexpr uint64_t kMaxCopiedBytes = 4 * kChunkBytes;
+constexpr size_t kSpareWitnesses = 3;
+constexpr Duration kPatience = 1s;
+
+// The result, or else what the job needs to make it again: see Note [Taking back].
+std::vector<std::string> bulky_keys(const JobRecord& job, const Manifest& result) {
+  std::vector<std::string> keys;
+  const bool is_copied = result.size_bytes() <= kMaxCopiedBytes;
+  const Manifest& manifest = is_copied ? result : job.input();
+  if (manifest.size_bytes() > kMaxCopiedBytes) return keys;
+  for (const std::string& hash : manifest.chunks())
+    keys.push_back(key_of(Kind::kChunk, Hash::from_bytes(manifest.folder()), hash));
+  if (!is_copied && job.program().empty())
+    keys.push_back(key_of(Kind::kProgram, Hash::from_bytes(manifest.folder())));
+  return keys;
+}
+
+}  // namespace
+
+Task<Reply> WitnessService::copy_of(Hash job) {
+  Reply reply;
+  if (!quorum_.lacks_third()) co_return reply;
+  const JobView seen = co_await read_job(quorum_, job);
+  if (!seen.job || !seen.outcome) co_return reply;
+  // They are given back in this order, so that the job does not run again.
+  for (const std::string& key : bulky_keys(*seen.job, seen.outcome->result())) {
+    if (std::optional<Record> record = ledger_.get(key)) *reply.add_records() = std::move(*record);
+  }
+  for (const Kind kind : {Kind::kOutcome, Kind::kJob}) *reply.add_records() = *seen.view.find(kind, job);
+  co_return reply;
+}
+
+Task<> WitnessService::tell(std::vector<net::Peer> nodes, Request request) {
+  std::vector<Future<Reply>> calls;
+  calls.reserve(nodes.size());
+  for (const net::Peer& node : nodes) calls.push_back(rpc_.call(node, request, kPatience));
+  for (const Future<Reply>& call : calls) co_await call;
+}
+
+Task<> WitnessService::tell_deletion(std::vector<Record> tombstones, const JobView& seen) {
+  if (!quorum_.lacks_third()) co_return;
+  const Hash job = folder_of(tombstones.front().key());
+  Request request;
+  request.mutable_keep()->set_subject(bytes_of(job));
+  request.mutable_keep()->mutable_records()->Assign(tombstones.begin(), tombstones.end());
+  // It may be on its way from one replica's list to another's.
+  if (seen.lease) rpc_.notify(net::Peer::from_bytes(seen.lease->node()), request);
+  std::vector<net::Peer> nodes;
+  for (uint64_t turn = job.prefix() / 2; const auto& [node, state] : roster_.nodes()) {
+    // After an earlier try, nothing says which was the root.
+    if (turn++ % roster_.nodes().size() < kSpareWitnesses || !seen.outcome ||
+        state.name() == seen.outcome->root())
+      nodes.push_back(node);
+  }
+  co_await tell(std::move(nodes), std::move(request));
+}
+
+// Nobody holds the next serial, and every later credential has a higher one.
+Task<> WitnessService::tell_end_of_credential(User user, bool is_revoked) {
+  user.set_serial(user.serial() + 1);
+  user.set_revoked(is_revoked);
+  Request request;
+  const Record& end = *request.mutable_keep()->add_records() = user_record(user);
+  request.mutable_keep()->set_subject(end.checksum());
+  std::vector<net::Peer> nodes;
+  for (const auto& [node, state] : roster_.nodes()) nodes.push_back(node);
+  return tell(std::move(nodes), std::move(request));
+}
+
+Task<Reply> WitnessService::hear(const Testimony& testimony) {
+  for (const Record& record : testimony.records()) {
+    if (!is_key(record.key())) refuse("a record is malformed");
+  }
+  return begins_with(testimony, Kind::kUser) ? hear_of_credential(testimony.records(0))
+                                             : hear_of_job(testimony);
+}
+
+// After a restore, the user may have been given a new credential with a lower serial.
+Task<Reply> WitnessService::hear_of_credential(const Record& end) {
+  const auto ended = decode<User>(end.value());
+  const UserView seen = co_await read_user(quorum_, ended.name());
+  if (seen.user.serial() + 1 == ended.serial()) co_await quorum_.write(user_record(ended));
+  seen.view.require_certain();
+  co_return Reply();
+}
+
+Task<Reply> WitnessService::hear_of_job(const Testimony& testimony) {
+  const Hash job = Hash::from_bytes(testimony.subject());
+  const bool is_deletion = begins_with(testimony, Kind::kTombstone);
+  std::set<std::string> keys{key_of(Kind::kOutcome, job), key_of(Kind::kTombstone, job)};
+  for (const Record& record : testimony.records()) {
+    if (!is_bulky(kind_of(record.key()))) keys.insert(record.key());
+  }
+  const View view = co_await quorum_.read_from_all({keys.begin(), keys.end()});
+  Reply reply;
+  if (const Record* grave = view.find(Kind::kTombstone, job); grave != nullptr && !is_deletion) {
+    *reply.add_records() = *grave;
+    co_return reply;
+  }
+  const bool is_lost = view.find(is_deletion ? Kind::kTombstone : Kind::kOutcome, job) == nullptr;
+  // A deletion does not wait for that, so that it is back before the job can be shown.
+  if (is_lost && !is_deletion) {
+    view.require_certain();
+    loss_alarm_.raise();
+    reply.set_results_may_be_lost(true);
+  }
+  for (const Record& record : testimony.records()) {
+    const auto holders = std::ranges::count_if(view.held, [&](const std::vector<Record>& held) {
+      return std::ranges::any_of(
+          held, [&](const Record& own) { return own.key() == record.key() && !supersedes(record, own); });
+    });
+    if (holders == kReplicas || (is_bulky(kind_of(record.key())) && !is_lost)) continue;
+    reply.set_more(true);
+    if (holders > 0) continue;
+    if (!is_intact(record)) {
+      reply.add_wanted(record.key());
+      break;
+    }
+    co_await quorum_.write(record);
+  }
+  co_return reply;
+}
+
+}  // namespace lazuli::store

@@ -1,0 +1,66 @@
+// Finding the job that a repeated submission names: see Note [Repeats].
+#include "store/encoding.h"
+#include "store/repeats.h"
+#include "store/session.h"
+
+namespace lazuli::store {
+
+// The data may have been deleted since, or the program no longer compile with what has been pushed.
+Task<bool> Session::prepare_repeat(const Submission& submission, std::string user, Commit& commit) {
+  std::exception_ptr refusal;
+  bool uses_input = false;
+  try {
+    uses_input = co_await prepare(submission, commit);
+  } catch (const StoreError& error) {
+    if (error.worth_retrying()) throw;
+    refusal = std::current_exception();
+  }
+  const Hash id = job_id(user, commit);
+  Request request;
+  request.mutable_get_job()->set_job(bytes_of(id));
+  JobRecord job;
+  try {
+    job = (co_await ask(request)).job();
+  } catch (const StoreError& error) {
+    const bool is_deleted = error.what() == deleted_job_message(id);
+    if (is_deleted ? refusal != nullptr : error.what() != no_such_job_message(id.hex())) throw;
+    if (refusal) std::rethrow_exception(refusal);
+    co_return uses_input;
+  }
+
+  const auto program = decode<Program>(job.program());
+  const Hash newest = content_of(user, commit);
+  // A pushed module may have imported some of the user's files then, and not do so now.
+  std::vector<std::string> own;
+  for (const Source& source : program.sources()) {
+    if (source.version() == 0 && find_source(commit.program(), source.module()) == nullptr)
+      own.push_back(source.module());
+  }
+  if (!own.empty() && submission.find_modules) submission.find_modules(own, *commit.mutable_program());
+  if (!have_same_own_files(program, commit.program())) refuse_other_work(id);
+  *commit.mutable_program() = program;
+  *commit.mutable_data() = job.data();
+  receipt_.is_outdated = refusal || content_of(user, commit) != newest;
+  if (!receipt_.is_outdated) co_return uses_input;
+  *request.mutable_prepare()->mutable_program() = program;
+  co_return (co_await ask(request)).uses_input();
+}
+
+Task<bool> Session::has_existed(Hash job) {
+  try {
+    co_await status(job);
+  } catch (const StoreError& error) {
+    if (error.what() == no_such_job_message(job.hex())) co_return false;
+    if (error.what() != deleted_job_message(job)) throw;
+  }
+  co_return true;
+}
+
+Task<> Session::choose_origin(std::string user, Commit& commit) {
+  set_origin(commit, user);
+  if (commit.origin().empty() || commit.is_origin_given() || commit.first_use_of_key()) co_return;
+  // Jobs from before release 0.5.0 have none.
+  if (co_await has_existed(content_of(user, commit))) commit.clear_origin();
+}
+
+}  // namespace lazuli::store

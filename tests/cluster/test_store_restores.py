@@ -1,0 +1,84 @@
+"""What the nodes give back, or make again, after replicas have lost it."""
+
+import shutil
+import signal
+
+import pytest
+from harness import Lazuli, wait_for
+from replica_set import replica_set, sql
+
+ALL = (0, 1, 2)
+LINES = 'import System.Environment\nmain = getArgs >>= \\[n] -> mapM_ print [1 .. read n :: Int]\n'
+
+
+@pytest.fixture
+def replicas(tmp_path):
+    with replica_set(tmp_path) as made:
+        yield made
+
+
+def lines(count):
+    return "".join(f"{number}\n" for number in range(1, count + 1))
+
+
+def test_a_result_that_the_backups_lack_a_part_of_is_made_again(replicas, program):
+    job = replicas.submit("--time-limit=60", program(LINES), "--", 300_000)
+    replicas.ok("result", "--wait", job)
+    replicas.settle()
+    replicas.stop(*ALL)
+    for number in ALL:
+        sql(replicas.file(number), "DELETE FROM records WHERE key = (SELECT min(key) FROM records WHERE key > x'43')")
+    replicas.up(*ALL)
+    assert replicas.ok("result", "--wait", job) == lines(300_000)
+    assert "lost a part of its result" in replicas.ok("log", job)
+
+
+def test_results_and_deletions_outlive_two_disks_and_a_kill_of_their_node(replicas, program):
+    old = replicas.save("old")
+    replicas.settle()
+    replicas.stop(2)
+    jobs = {count: replicas.submit("--time-limit=60", program(LINES), "--", count) for count in (1, 10**5, 10**6)}
+    for job in jobs.values():
+        replicas.ok("result", "--wait", job)
+        wait_for(lambda: list(replicas.folder.glob(f"node/witness/*/{job}")), "the third copy")
+    new = replicas.save("new")
+    replicas.ok("delete", old, new)
+    replicas.stop(0, 1, "node", how=signal.SIGKILL)
+    for number in (0, 1):
+        shutil.rmtree(replicas.data(number))
+    replicas.up(*ALL)
+    replicas.node()
+    wait_for(lambda: not list(replicas.folder.glob("node/witness/*/*")), "the node to give all back")
+    for count, job in jobs.items():
+        assert replicas.ok("result", "--wait", job) == lines(count)
+    for job in (old, new):
+        assert "has been deleted" in replicas.fails(1, "result", job)
+
+
+def test_a_node_gives_nothing_to_another_cluster(replicas, tmp_path):
+    replicas.stop(2)
+    job = replicas.save("private")
+    wait_for(lambda: list(tmp_path.glob(f"node/witness/*/{job}")), "the third copy")
+    replicas.stop("node")
+    shutil.copytree(tmp_path / "node/witness", tmp_path / "other/node/witness")
+    with replica_set(tmp_path / "other") as other:
+        own = other.save("own")
+        assert other.ok("jobs", "--ids").split() == [own]
+
+
+def test_a_restore_does_not_undo_a_revocation(replicas, tmp_path):
+    replicas.ok("user", "add", "ada", "--output", tmp_path / "ada.toml")
+    replicas.settle()
+    sql(replicas.file(0), "VACUUM INTO ?", str(tmp_path / "backup.db"))
+    replicas.save("so the node has joined")
+    replicas.ok("user", "revoke", "ada")
+    wait_for(lambda: list(tmp_path.glob("node/witness/*/" + "?" * 64)), "the node to keep it")
+    replicas.stop(*ALL, "node")
+    for number in ALL:
+        shutil.rmtree(replicas.data(number))
+        replicas.data(number).mkdir()
+        shutil.copy(tmp_path / "backup.db", replicas.file(number))
+    replicas.node()
+    replicas.up(*ALL)
+    ada = Lazuli(LAZULI_CLUSTER=tmp_path / "ada.toml")
+    wait_for(lambda: b"has been revoked" in ada.call("jobs").stderr, "the revocation to be back")

@@ -1,0 +1,68 @@
+// Saved results that have lost chunks: see Note [Taking back].
+#include "unit/store/data_world.h"
+
+namespace lazuli::store {
+namespace {
+
+TEST(LostResults, OneThatWasSavedWhileTheBackupsRanIsMadeAgain) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    DataWorld world(seed, 2);
+    const Toy toy{.output_bytes = kChunkBytes, .run_ms = 500};
+    const Hash job = world.submit(toy);
+    world.wait(job);
+    for (int starts = 2; starts <= 3; ++starts) {
+      world.lose_all(Kind::kChunk);
+      EXPECT_FALSE(is_finished(world.status(job).state()));
+      EXPECT_FALSE(is_finished(world.jobs().at(0).state()));
+      EXPECT_TRUE(world.finish(job) == toy.output());
+      EXPECT_EQ(world.log.starts[job], starts);
+    }
+  }
+}
+
+TEST(LostResults, TheNewRunHasTheWholeTimeLimit) {
+  DataWorld world(1, 1);
+  const Hash job = world.submit({.output_bytes = kChunkBytes, .run_ms = 20'000, .limit_seconds = 25});
+  ASSERT_EQ(world.wait(job).state(), SAVED);
+  world.lose_all(Kind::kChunk);
+  const JobStatus again = world.wait(job);
+  EXPECT_EQ(again.state(), SAVED);
+  EXPECT_NEAR(cpu_seconds_of_all_runs(again.stats()), 40, 1);
+}
+
+TEST(LostResults, ItOutlastsRestartsAndAnOldDiskAndCanBeCancelled) {
+  DataWorld world(1, 1);
+  const Hash job = world.submit({.output_bytes = kChunkBytes, .run_ms = 20'000});
+  world.wait(job);
+  world.lose_all(Kind::kChunk);
+  const MemoryTable old = world.store.disk(0).table();
+  world.root_of(job);
+  world.restart_all([&](size_t replica) {
+    if (replica == 0) world.store.disk(0).table() = old;
+  });
+  EXPECT_EQ(world.status(job).state(), RUNNING);
+  EXPECT_EQ(world.nodes[0]->roots(), 1);
+  EXPECT_EQ(world.cancel(job).state(), CANCELLED);
+  world.run(world.admin(), world.admin().session->remove(job));
+  EXPECT_EQ(world.count(Kind::kOutcome), 0);
+}
+
+TEST(LostResults, NoneIsTakenBackWhileAReplicaThatIsAwayMayHaveItsChunks) {
+  DataWorld world(1, 1);
+  const Toy toy{.output_bytes = kChunkBytes};
+  const Hash job = world.submit(toy);
+  world.wait(job);
+  world.network.run_for(1s);
+  world.network.isolate(world.store.addresses()[2]);
+  world.restart_all([&](size_t replica) {
+    if (replica != 2) world.store.disk(replica).table().erase(prefix_of(Kind::kChunk));
+  });
+  EXPECT_EQ(world.wait(job).state(), SAVED);
+  world.network.heal();
+  world.network.run_for(5s);
+  EXPECT_TRUE(world.finish(job) == toy.output());
+  EXPECT_EQ(world.log.starts[job], 1);
+}
+
+}  // namespace
+}  // namespace lazuli::store

@@ -1,0 +1,201 @@
+// What nodes keep for the store: see Note [Third copies] and Note [Ended credentials].
+#include "base/file.h"
+#include "unit/store/data_world.h"
+
+namespace lazuli::store {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class Witnesses : public testing::Test {
+ protected:
+  Witnesses() {
+    std::string name = testing::TempDir() + "witness-XXXXXX";
+    folder = mkdtemp(name.data());
+    start_node(0);
+  }
+  ~Witnesses() override { fs::remove_all(folder); }
+
+  void start_node(size_t node) {
+    const std::string name = std::to_string(node);
+    world.network.emplace<ToyNode>(World::node_address(node), world.store.addresses(), name, world.log,
+                                   Crash(), folder / name);
+    world.network.run_for(2s);
+  }
+  void stop_node(size_t node) { world.network.crash(World::node_address(node)); }
+  void send_third_away() {
+    world.network.run_for(1s);
+    world.store.kill(2);
+    world.network.run_for(3s);
+  }
+  Hash save(const Toy& toy = {}) {
+    const Hash job = world.submit(toy);
+    world.wait(job);
+    return job;
+  }
+  void remove(const Hash& job) { world.run(world.admin(), world.admin().session->remove(job)); }
+  void lose_both_disks() {
+    world.restart_all([&](size_t replica) {
+      if (replica != 2) world.store.disk(replica).wipe();
+    });
+  }
+  MemoryTable back_up() {
+    world.network.run_for(1s);
+    return world.store.disk(0).table();
+  }
+  void restore(const MemoryTable& backup) {
+    world.restart_all([&](size_t replica) { world.store.disk(replica).table() = backup; });
+  }
+  void revoke(const std::string& name) {
+    Request request;
+    request.mutable_revoke_user()->set_name(name);
+    ask(world, request);
+  }
+  std::string use(const net::Identity& credential) {
+    const World::User user = world.connect(credential);
+    return exit_of([&] { world.run(user, user.session->list()); });
+  }
+  void expect_deleted(const Hash& job) {
+    EXPECT_THAT(exit_of([&] { world.status(job); }), HasSubstr("has been deleted"));
+  }
+
+  DataWorld world{1, 0};
+  fs::path folder;
+};
+
+TEST_F(Witnesses, AJobThatWasDeletedJustBeforeTwoDisksWereLostStaysDeleted) {
+  for (size_t node = 1; node < 8; ++node) start_node(node);
+  for (int turn = 0; turn < 10; ++turn) {
+    send_third_away();
+    const Hash job = save();
+    remove(job);
+    lose_both_disks();
+    expect_deleted(job);
+  }
+}
+
+TEST_F(Witnesses, SoDoesOneThatTheThirdReplicaHas) {
+  const Hash job = save({.text = "input", .input = toy_bytes("in", kChunkBytes)});
+  send_third_away();
+  remove(job);
+  lose_both_disks();
+  expect_deleted(job);
+  EXPECT_EQ(world.count(Kind::kChunk), 0);
+  EXPECT_TRUE(fs::is_empty(folder / "0"));
+}
+
+TEST_F(Witnesses, SoDoesOneWhoseRootWasDownMeanwhile) {
+  send_third_away();
+  const Hash job = save();
+  start_node(1);
+  stop_node(0);
+  remove(job);
+  lose_both_disks();
+  start_node(0);
+  expect_deleted(job);
+  EXPECT_TRUE(fs::is_empty(folder / "0"));
+}
+
+TEST_F(Witnesses, ResultsOfAnySizeOutliveBothDisksAndARestartOfTheirNode) {
+  const std::vector<Toy> toys{{},
+                              {.output_bytes = 3 * kChunkBytes},
+                              {.text = "input" + std::string(kMaxTailBytes, ' '),
+                               .output_bytes = 5 * kChunkBytes,
+                               .input = toy_bytes("in", kChunkBytes)}};
+  send_third_away();
+  std::vector<Hash> jobs;
+  for (const Toy& toy : toys) jobs.push_back(save(toy));
+  world.network.run_for(1s);
+  stop_node(0);
+  lose_both_disks();
+  start_node(0);
+  for (size_t each = 0; each < toys.size(); ++each) {
+    EXPECT_TRUE(world.finish(jobs[each]) == toys[each].output()) << each;
+    EXPECT_EQ(world.log.starts[jobs[each]], each == 2 ? 2 : 1);
+  }
+  world.network.run_for(5s);
+  EXPECT_TRUE(fs::is_empty(folder / "0"));
+}
+
+TEST_F(Witnesses, ANodeWithoutADiskHasALargeOneMadeAgain) {
+  replace_file(folder / "0", "no folder");
+  send_third_away();
+  const Toy toy{.output_bytes = kChunkBytes};
+  const Hash job = save(toy);
+  world.network.run_for(1s);
+  lose_both_disks();
+  EXPECT_TRUE(world.finish(job) == toy.output());
+}
+
+TEST_F(Witnesses, ANodeKeepsMoreThanItWouldHoldInMemory) {
+  send_third_away();
+  const Toy toy{.text = std::string(kMaxTailBytes - 100, ' ')};
+  constexpr size_t kJobs = 300;
+  for (size_t each = 0; each < kJobs; ++each) save(toy);
+  world.network.run_for(1s);
+  lose_both_disks();
+  world.network.run_for(20s);
+  EXPECT_EQ(world.jobs().size(), kJobs);
+}
+
+TEST_F(Witnesses, ANodeThatHadStoppedTellsThatTwoFoldersHaveGoneBack) {
+  send_third_away();
+  const MemoryTable backup = back_up();
+  save();
+  world.network.run_for(1s);
+  stop_node(0);
+  restore(backup);
+  EXPECT_FALSE(world.store.replica(2).counters().results_may_be_lost);
+  start_node(0);
+  EXPECT_TRUE(world.store.replica(2).counters().results_may_be_lost);
+}
+
+TEST_F(Witnesses, DamagedFilesAreDropped) {
+  send_third_away();
+  const std::array jobs{save(), save(), save()};
+  world.network.run_for(1s);
+  stop_node(0);
+  std::string bytes = read_file(folder / "0" / jobs[0].hex());
+  bytes.back() ^= 1;
+  replace_file(folder / "0" / jobs[0].hex(), bytes);
+  replace_file(folder / "0" / jobs[1].hex(), "");
+  replace_file(folder / "0" / (jobs[1].hex() + ".draft"), bytes);
+  lose_both_disks();
+  start_node(0);
+  EXPECT_EQ(world.result(jobs[2]), Toy().output());
+  EXPECT_EQ(world.count(Kind::kOutcome), 1);
+  EXPECT_TRUE(fs::is_empty(folder / "0"));
+}
+
+TEST_F(Witnesses, ARestoreRevivesNoCredentialThatWasRevokedOrReplaced) {
+  const std::array ended{world.add_user("ann"), world.add_user("bob")};
+  const net::Identity good = world.add_user("cat");
+  const MemoryTable backup = back_up();
+  revoke("ann");
+  world.add_user("bob");
+  for (const bool restarts : {false, true, false}) {
+    if (restarts) stop_node(0);
+    restore(backup);
+    if (restarts) start_node(0);
+    for (const net::Identity& credential : ended) EXPECT_THAT(use(credential), HasSubstr("has been revoked"));
+    EXPECT_EQ(use(good), "0");
+  }
+}
+
+TEST_F(Witnesses, ALateNodeEndsNoCredentialThatWasGivenOutAfterTheRestore) {
+  world.add_user("ann");
+  const MemoryTable backup = back_up();
+  for (int turn = 0; turn < 3; ++turn) {
+    revoke("ann");
+    world.add_user("ann");
+  }
+  stop_node(0);
+  restore(backup);
+  const net::Identity fresh = world.add_user("ann");
+  start_node(0);
+  EXPECT_EQ(use(fresh), "0");
+}
+
+}  // namespace
+}  // namespace lazuli::store
