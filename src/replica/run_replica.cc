@@ -87,6 +87,9 @@ void run_replica(const ReplicaOptions& options) {
       options.on_ready(options.listen);
     }
   }
+  replica.retire();
+  transport->run_until(
+      replica, [&] { return replica.has_retired(); }, now() + store::Merger::kHandOverPatience);
   transport->flush(kFlushLimit);
 }
 

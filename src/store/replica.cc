@@ -79,6 +79,15 @@ Time Replica::step(Time now) {
   return std::min({next, disk_.next_poll(), compiler_.next_poll()});
 }
 
+void Replica::retire() {
+  executor_.after({}, [this] { executor_.spawn(hand_over()); });
+}
+
+Task<> Replica::hand_over() {
+  co_await merger_.hand_over();
+  has_retired_ = true;
+}
+
 void Replica::watch_clock() {
   const uint64_t life = ledger_.life();
   vetting_.watch_clock();
@@ -264,14 +273,17 @@ Task<Reply> Replica::answer_member(const net::Peer& from, Request& request) {
     case Request::kWrite:
       co_return co_await quorum_.answer_write(*request.mutable_write());
     case Request::kConfirm:
-      *reply.mutable_standing() = merger_.standing();
+      *reply.mutable_standing() = merger_.standing_for({});
+      break;
+    case Request::kHandOver:
+      if (const std::optional<size_t> peer = peers_.index_of(from.address)) co_await merger_.inherit(*peer);
       break;
     case Request::kRead:
       reply = quorum_.answer_read(request.read());
       reply.mutable_standing()->set_unix_ms(clock_.unix_ms());
       break;
     case Request::kMerge:
-      reply = merger_.answer_merge(request.merge());
+      reply = merger_.answer_merge(peers_.index_of(from.address), request.merge());
       reply.mutable_standing()->set_unix_ms(clock_.unix_ms());
       break;
     case Request::kRecognise:

@@ -34,12 +34,17 @@ class Replica : public net::Process {
   void on_peer_lost(const net::Peer& peer, Time now) override;
   Time step(Time now) override;
 
+  // Before a planned stop: see Note [Handing over]. Step it until it has.
+  void retire();
+  [[nodiscard]] bool has_retired() const { return has_retired_; }
+
   [[nodiscard]] bool serving() const { return merger_.serving(); }
   [[nodiscard]] bool merged() const { return merger_.merged(); }
   [[nodiscard]] ReplicaCounters counters() const;
 
  private:
   void watch_clock();
+  Task<> hand_over();
   [[nodiscard]] Reply list_nodes() const;
   Reply find_gone_data(const Keys& folders);
   Task<> handle(Incoming incoming);
@@ -78,6 +83,7 @@ class Replica : public net::Process {
 
   std::map<std::string, size_t> user_requests_;  // In hand, by user.
   ReplicaCounters counters_;
+  bool has_retired_ = false;
 };
 
 }  // namespace lazuli::store

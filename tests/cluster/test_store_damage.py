@@ -353,10 +353,13 @@ def test_a_job_that_the_third_replica_knows_runs_again_if_both_copies_of_its_res
     assert replicas.ok("result", "--wait", job) == "precious\n"
 
 
-@known_bug("with one replica away and another restarted, a saved result cannot be read")
-def test_a_result_is_read_with_one_replica_away_and_another_restarted(replicas):
+@pytest.mark.parametrize("how", [
+    pytest.param(signal.SIGTERM, id="stopped"),
+    pytest.param(signal.SIGKILL, id="killed",
+                 marks=known_bug("with one replica dead and another restarted, a saved result cannot be read"))])
+def test_a_result_is_read_with_one_replica_away_and_another_restarted(replicas, how):
     job = replicas.save("precious")
-    replicas.stop(1, 2)
+    replicas.stop(1, 2, how=how)
     replicas.replica(1)
     wait_for(lambda: "serving" in replicas.log(1), "the replica to serve")
     assert replicas.ok("result", job) == "precious\n"

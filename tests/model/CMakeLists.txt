@@ -5,6 +5,12 @@ foreach(rule MAJORITY CONFIRM ECHO DENY_ONLY_WHEN_MERGED ADMIT_FROM_MAJORITY MER
   add_test(NAME model.store.without_${rule} COMMAND ${check} 1 NO_${rule})
 endforeach()
 
+set(check ${CMAKE_CURRENT_SOURCE_DIR}/check.sh ${CMAKE_CURRENT_SOURCE_DIR}/hand_over.pml)
+add_test(NAME model.hand_over COMMAND ${check} 0)
+foreach(rule REMOVALS_ON_MERGED GIVER_MERGED RETIRING ENDING_THE_BEQUEST)
+  add_test(NAME model.hand_over.without_${rule} COMMAND ${check} 1 NO_${rule})
+endforeach()
+
 set(check ${CMAKE_CURRENT_SOURCE_DIR}/check.sh ${CMAKE_CURRENT_SOURCE_DIR}/thunk.pml)
 add_test(NAME model.thunk COMMAND ${check} 0)
 foreach(rule VALUE_BEFORE_HEADER HEADER_BEFORE_VALUE COMPARE_AND_SWAP ASKING_THE_OWNER SECOND_LOOK

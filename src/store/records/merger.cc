@@ -65,7 +65,9 @@ Standing Merger::standing_for(const Keys& keys) {
   for (const std::string& key : keys.keys()) {
     if (std::optional<Record> debt = debts_.find(key)) debts.push_back(std::move(*debt));
   }
-  return standing_but_for(debts);
+  Standing standing = standing_but_for(debts);
+  standing.set_is_heir(holds_every_removal(keys));
+  return standing;
 }
 
 uint64_t Merger::free_bytes(uint64_t unheard_bytes) const {
@@ -85,6 +87,7 @@ std::optional<uint64_t> Merger::unix_ms_of(size_t peer) const {
 
 void Merger::require_serving() const {
   if (ledger_.state() != Ledger::State::kSound) unavailable("a replica is mending its disk");
+  if (is_retired_) unavailable("a replica is stopping");
   if (!serving()) unavailable("a replica has started, and has not yet merged from a peer");
 }
 
@@ -247,6 +250,8 @@ Task<Reply> Merger::ask_for_page(size_t replica, const Cursor& cursor) {
   Request request;
   *request.mutable_merge() = cursor;
   request.mutable_merge()->set_digest(bytes_of(ledger_.digest()));
+  // If it became merged only now, what it had acknowledged before would come to count.
+  request.mutable_merge()->set_is_retired(is_retired_ && is_merged(&Source::read_life));
   return ask(replica, std::move(request));
 }
 
@@ -281,7 +286,8 @@ Task<Reply> Merger::ask(size_t replica, Request request) {
   co_return reply;
 }
 
-Reply Merger::answer_merge(const Cursor& cursor) {
+Reply Merger::answer_merge(std::optional<size_t> asker, const Cursor& cursor) {
+  if (asker && !cursor.is_retired()) ++sources_.at(*asker).pages_given;
   Reply page = ledger_.log_after(cursor);
   const DebtsHeld& held = cursor.debts_held();
   const std::vector<Record> debts =
@@ -292,6 +298,7 @@ Reply Merger::answer_merge(const Cursor& cursor) {
     standing.set_has_more_debts(true);
   }
   standing.set_free_bytes(ledger_.free_bytes());
+  standing.set_is_retired(is_retired_);
   return page;
 }
 

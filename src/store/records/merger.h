@@ -24,6 +24,15 @@
 // A request that lists or looks up must first have every record that a peer has, but for bulky ones. Those
 // may be gigabytes behind, so requests share a pull of their own, which passes over them. It changes no state
 // above.
+//
+// Note [Handing over]
+// A removal is a job's tombstone or a user's record. To show a job, or to admit a user, is to deny one. Such
+// a write counts only on lives that are merged, or are witnesses of the job.
+//
+// A replica that is told to stop retires: it acknowledges nothing more. A peer that then pulls from it, while
+// both are merged, is its heir. No later life of the one that left is merged until it has read from the heir,
+// which ends the bequest. So meanwhile no removal counts without the heir, which can deny one by itself,
+// whatever becomes of the third replica. For the same reason a removal counts on an heir and any other.
 #pragma once
 
 #include <array>
@@ -41,6 +50,8 @@ namespace lazuli::store {
 
 class Merger {
  public:
+  static constexpr Duration kHandOverPatience = 500ms;
+
   // `on_left_out` is called for a job's record, lease, outcome or tombstone that a peer has stored, and there
   // is no room for.
   Merger(Rpc& rpc, const Peers& peers, Vetting& vetting, Ledger& ledger, LossAlarm& loss_alarm, Rule broken,
@@ -59,7 +70,7 @@ class Merger {
   [[nodiscard]] uint64_t free_bytes(uint64_t unheard_bytes) const;
   // About what a peer's clock says now, if it has been heard since the start.
   [[nodiscard]] std::optional<uint64_t> unix_ms_of(size_t peer) const;
-  // Throws StoreError (kUnavailable) unless serving.
+  // Throws StoreError (kUnavailable) unless serving, and not retired.
   void require_serving() const;
 
   // Brings the ledger up to what a majority holds now, but for bulky records. Returns whether that is certain
@@ -71,7 +82,11 @@ class Merger {
   // Merges from the peers now, and not at the next turn.
   void hurry();
 
-  Reply answer_merge(const Cursor& cursor);
+  // These two are the sides of Note [Handing over]. The second throws StoreError.
+  Task<> hand_over();
+  Task<> inherit(size_t replica);
+
+  Reply answer_merge(std::optional<size_t> asker, const Cursor& cursor);
   Reply answer_copy(const Keys& keys);
 
  private:
@@ -85,6 +100,13 @@ class Merger {
     Room room = Room::kPlenty;  // The least that there was for a record that was left out.
     bool is_spent = false;      // Even the last room has failed a write.
   };
+  // All as they were at the hand-over.
+  struct Bequest {
+    uint64_t life = 0;
+    uint64_t pages_given = 0;
+    uint64_t position = 0;
+    uint64_t third_life = 0;
+  };
   struct Source {
     // The last lives in which a pull was tried; reached the log's end; left out nothing.
     uint64_t tried_life = 0;
@@ -97,11 +119,14 @@ class Merger {
     std::optional<uint64_t> free_bytes;
     std::optional<Duration> unix_offset;  // As in WallClock.
     std::optional<Future<bool>> resting;
+    uint64_t pages_given = 0;  // To it, unless it had retired.
+    Bequest bequest;
   };
   struct Shortcut {
     Cursor cursor;
     uint64_t life = 0;  // This replica's.
     bool is_in_use = false;
+    bool is_retired = false;                           // The peer, by its last page.
     bool is_overdue = false;                           // The pull in hand.
     std::vector<std::function<void(Pulled)>> waiting;  // At most one for each request in hand.
   };
@@ -130,6 +155,10 @@ class Merger {
   Task<> pull_small(size_t replica, Pulled& pulled);
   bool holds_debts(DebtsHeld& held, const Standing& peer);
 
+  // In merger_hand_over.cc. Null unless this replica is an heir.
+  [[nodiscard]] const Bequest* bequest() const;
+  bool holds_every_removal(const Keys& keys);
+
   Rpc& rpc_;
   const Peers& peers_;
   Vetting& vetting_;
@@ -143,6 +172,7 @@ class Merger {
   uint64_t serving_life_ = 0;
   uint64_t announced_life_ = 0;
   uint64_t copied_records_ = 0;
+  bool is_retired_ = false;
 };
 
 }  // namespace lazuli::store

@@ -108,6 +108,7 @@ Task<> Merger::pull_small(size_t replica, Pulled& pulled) {
     const bool vouches = holds_debts(*cursor.mutable_debts_held(), page.standing());
     if (vouches && page.standing().has_more_debts()) continue;
     pulled = vouches;
+    shortcut.is_retired = page.standing().is_retired();
     co_return;
   }
 }

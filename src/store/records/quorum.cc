@@ -15,6 +15,17 @@ constexpr size_t kMaxBacklogBytes = 4 * kMaxChunkBacklogBytes;
 constexpr Duration kBacklogPause = 2ms;
 // All of a module's versions may be more than a message holds.
 constexpr size_t kWriteBackBytes = size_t{1} << 20;
+constexpr std::string_view kUncertainMessage =
+    "the store cannot be sure until a restarted replica has heard from both of its peers";
+
+// Nothing unless the record is a removal: see Note [Handing over].
+std::optional<std::set<uint64_t>> witnesses_of_removal(const Record& record) {
+  if (kind_of(record.key()) == Kind::kUser) return std::set<uint64_t>();
+  if (kind_of(record.key()) != Kind::kTombstone) return std::nullopt;
+  const auto remains = decode<JobRecord>(record.value());
+  if (remains.user().empty()) return std::nullopt;
+  return std::set(remains.witnesses().begin(), remains.witnesses().end());
+}
 
 }  // namespace
 
@@ -54,6 +65,10 @@ bool View::certain(const google::protobuf::RepeatedField<uint64_t>& witnesses) c
          }) >= std::ptrdiff_t{kMajority};
 }
 
+bool View::has_every_removal(const google::protobuf::RepeatedField<uint64_t>& witnesses) const {
+  return certain(witnesses) || std::ranges::any_of(answers, &Standing::is_heir);
+}
+
 void View::require_certain(const google::protobuf::RepeatedField<uint64_t>& witnesses) const {
   if (!certain(witnesses)) throw_uncertain();
 }
@@ -64,9 +79,7 @@ void View::require_room() const {
   }
 }
 
-void throw_uncertain() {
-  unavailable("the store cannot be sure until a restarted replica has heard from both of its peers");
-}
+void throw_uncertain() { unavailable("{}", kUncertainMessage); }
 
 struct Quorum::Write {
   // Each sync begins a round. Two replicas make a majority once both are confirmed after both had synced.
@@ -75,6 +88,8 @@ struct Quorum::Write {
     uint32_t synced_round = 0;
     uint32_t confirmed_round = 0;
     bool failed = false;
+    bool counts = false;  // For the removals among the records.
+    bool is_heir = false;
 
     [[nodiscard]] bool synced() const { return synced_round != 0 && !failed; }
   };
@@ -83,22 +98,40 @@ struct Quorum::Write {
   std::array<Leg, kReplicas> legs;
   uint32_t round = 0;
   std::string reason;
+  std::vector<std::set<uint64_t>> removals;  // The witnesses of each.
 
   void fail(size_t replica, std::string_view why) {
     legs.at(replica).failed = true;
     reason = why;
     if (std::ranges::count(legs, true, &Leg::failed) >= std::ptrdiff_t{kMajority}) done.set(false);
+    check();
   }
 
-  void check() const {
+  void confirm(size_t replica, uint32_t asked_round, const Standing& standing) {
+    Leg& leg = legs.at(replica);
+    leg.confirmed_round = std::max(leg.confirmed_round, asked_round);
+    leg.is_heir = standing.is_heir();
+    leg.counts = standing.merged() || std::ranges::all_of(removals, [&](const auto& witnesses) {
+                   return witnesses.contains(leg.life);
+                 });
+    check();
+  }
+
+  void check() {
     for (size_t i = 0; i < kReplicas; ++i) {
       const Leg& a = legs.at(i);
       const Leg& b = legs.at((i + 1) % kReplicas);
-      if (a.synced() && b.synced() &&
+      if (a.synced() && b.synced() && ((a.counts && b.counts) || a.is_heir || b.is_heir) &&
           std::min(a.confirmed_round, b.confirmed_round) >= std::max(a.synced_round, b.synced_round)) {
         done.set(true);
       }
     }
+    const auto is_over = [this](const Leg& leg) {
+      return leg.failed || (leg.synced() && leg.confirmed_round == round);
+    };
+    if (done.ready() || !std::ranges::all_of(legs, is_over)) return;
+    reason = kUncertainMessage;
+    done.set(false);
   }
 };
 
@@ -134,6 +167,9 @@ Task<> Quorum::write(std::vector<Record> records) {
       records, [](const Record& record) { return kind_of(record.key()) == Kind::kChunk; });
   if (has_chunk) co_await await_room_for_chunk();
   const auto write = std::make_shared<Write>(Write{Future<bool>(rpc_.executor())});
+  for (const Record& record : records) {
+    if (auto witnesses = witnesses_of_removal(record)) write->removals.push_back(std::move(*witnesses));
+  }
   {
     Request request;
     for (Record& record : records) *request.mutable_write()->add_records() = std::move(record);
@@ -177,17 +213,17 @@ Task<> Quorum::confirm(std::shared_ptr<Write> write, size_t replica, uint32_t ro
   Request request;
   request.mutable_confirm();
   const Reply reply = co_await call(replica, request);
-  Write::Leg& leg = write->legs.at(replica);
   if (failed(reply)) co_return write->fail(replica, reply.error());
-  if (reply.standing().life() != leg.life) co_return write->fail(replica, "a replica started again");
-  leg.confirmed_round = std::max(leg.confirmed_round, round);
-  write->check();
+  if (reply.standing().life() != write->legs.at(replica).life)
+    co_return write->fail(replica, "a replica started again");
+  write->confirm(replica, round, reply.standing());
 }
 
 Task<> Quorum::write_back(const View& view) {
   std::vector<Record> records;
   for (const auto& [key, record] : view.records) {
-    const bool may_rest = view.has_full_disk() && view.shared.contains(record.checksum());
+    const bool may_rest = view.has_full_disk() && view.shared.contains(record.checksum()) &&
+                          (view.has_every_removal() || !witnesses_of_removal(record));
     if (!is_hint(kind_of(key)) && !may_rest) records.push_back(record);
   }
   if (!records.empty() && broken_ != Rule::kWriteBack) co_await write(std::move(records));
@@ -271,6 +307,7 @@ Task<> Quorum::await_records(std::shared_ptr<Read> read, Task<Reply> answer) {
     if (standing.life() != read->life || read->life == ledger_.life()) continue;
     standing.set_life(0);
     standing.set_merged(false);
+    standing.set_is_heir(false);
   }
 
   if (read->failures >= kMajority) co_return read->done.set(false);

@@ -42,6 +42,8 @@ struct View {
   }
   // Whether it includes every acknowledged write. A witness is a life that began before any such write.
   [[nodiscard]] bool certain(const google::protobuf::RepeatedField<uint64_t>& witnesses = {}) const;
+  // Likewise for the tombstones of jobs, and for users' records: see Note [Handing over].
+  [[nodiscard]] bool has_every_removal(const google::protobuf::RepeatedField<uint64_t>& witnesses = {}) const;
   // Each throws StoreError (kUnavailable).
   void require_certain(const google::protobuf::RepeatedField<uint64_t>& witnesses = {}) const;
   void require_room() const;

@@ -22,7 +22,7 @@ JobState state_of(Outcome::Kind kind) {
 }  // namespace
 
 bool JobService::may_show(const View& view, const JobRecord& job) const {
-  return view.certain(job.witnesses()) || quorum_.broken() == Rule::kShowWhenCertain;
+  return view.has_every_removal(job.witnesses()) || quorum_.broken() == Rule::kShowWhenCertain;
 }
 
 Task<JobView> JobService::read_for(const net::Identity& identity, Hash id, bool followed) {
@@ -220,7 +220,9 @@ Task<> JobService::drop_uncertain(Reply& page) {
   std::vector<std::string> tombstones;
   for (const JobStatus& job : page.jobs())
     tombstones.push_back(key_of(Kind::kTombstone, Hash::from_bytes(job.id())));
-  const View view = co_await quorum_.read(std::move(tombstones));
+  View view = co_await quorum_.read(std::move(tombstones));
+  // A list also denies outcomes.
+  for (Standing& answer : view.answers) answer.clear_is_heir();
   const auto dropped = std::ranges::remove_if(*page.mutable_jobs(), [&](const JobStatus& status) {
     const Hash id = Hash::from_bytes(status.id());
     const auto job = ledger_.get_as<JobRecord>(key_of(Kind::kJob, id));
@@ -392,6 +394,8 @@ Task<Reply> JobService::trace(const net::Identity& identity, const JobId& wanted
 
 Task<Reply> JobService::cancel(const net::Identity& identity, Hash id) {
   const JobView seen = co_await look_up(identity, id);
+  // Its answer may have to deny a result.
+  if (!seen.outcome) seen.view.require_certain(seen.job.value().witnesses());
   co_await dispatcher_.await_last_snapshot(id);
   Outcome outcome;
   outcome.set_kind(Outcome::CANCELLED);
@@ -427,6 +431,7 @@ Task<JobRecord> JobService::remove(const net::Identity& identity, const Remove& 
   JobRecord remains;
   remains.set_user(seen.job.value().user());
   remains.set_key(seen.job->key());
+  *remains.mutable_witnesses() = seen.job->witnesses();
   remains.set_cpu_seconds(cpu_seconds_of_all_runs(seen.outcome->stats()));
   if (const std::optional<Hash> upload = upload_of(*seen.job))
     remains.mutable_input()->set_folder(bytes_of(*upload));

@@ -23,7 +23,7 @@ Task<> require_admitted(Quorum& quorum, const net::Identity& identity) {
   if (identity.is_member() || quorum.broken() == Rule::kAdmitFromMajority) co_return;
   const UserView seen = co_await read_user(quorum, identity.user);
   check_serial(identity, seen.user);
-  if (quorum.broken() != Rule::kAdmitWhenCertain) seen.view.require_certain();
+  if (quorum.broken() != Rule::kAdmitWhenCertain && !seen.view.has_every_removal()) throw_uncertain();
   // The store was restored from a backup, and may have forgotten the credential's revocation too.
   if (seen.user.name().empty() || identity.serial != seen.user.serial())
     refuse("the store does not know this credential of {}: ask for a new one", identity.user);

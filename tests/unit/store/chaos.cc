@@ -63,6 +63,11 @@ class Chaos {
     if (!holds && report_.violation.empty()) report_.violation = violation;
   }
 
+  Duration strike() {
+    if (faults_ == Faults::kOfHeirs) return nemesis_.strike_heirs();
+    return faults_ == Faults::kOfMemory ? nemesis_.strike_memory() : nemesis_.strike();
+  }
+
   void suffer() {
     invite_guests();
     for (size_t user = 0; user < kUsers; ++user) {
@@ -72,7 +77,7 @@ class Chaos {
     }
     const Time end = world_.network.now() + kFaultsFor;
     for (; world_.network.now() < end && report_.violation.empty(); ++report_.faults) {
-      world_.network.run_for(faults_ == Faults::kOfMemory ? nemesis_.strike_memory() : nemesis_.strike());
+      world_.network.run_for(strike());
       for (const Job& job : jobs_) check_copies(job);
     }
     nemesis_.heal_all();

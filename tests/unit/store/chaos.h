@@ -20,7 +20,8 @@ struct ChaosReport {
 };
 
 // With the second, one replica after another misses writes, and is left with one that has lost them.
-enum class Faults : uint8_t { kOfAllKinds, kOfMemory };
+// With the third, replicas hand over before that.
+enum class Faults : uint8_t { kOfAllKinds, kOfMemory, kOfHeirs };
 
 // From 1 on, unless LAZULI_STORE_SEEDS and LAZULI_STORE_FIRST_SEED choose others.
 std::ranges::iota_view<uint64_t, uint64_t> chaos_seeds(uint64_t usual_count);

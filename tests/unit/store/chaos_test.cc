@@ -29,6 +29,11 @@ TEST(Chaos, ThePromisesHoldWhileReplicasForget) {
     EXPECT_EQ(run_chaos(seed, Rule::kNone, Faults::kOfMemory).violation, "") << "seed " << seed;
 }
 
+TEST(Chaos, ThePromisesHoldWhileReplicasHandOver) {
+  for (const uint64_t seed : chaos_seeds(12))
+    EXPECT_EQ(run_chaos(seed, Rule::kNone, Faults::kOfHeirs).violation, "") << "seed " << seed;
+}
+
 TEST(Chaos, ASeedRepeatsExactly) { EXPECT_EQ(run_chaos(7).fingerprint, run_chaos(7).fingerprint); }
 
 struct NamedRule {

@@ -149,6 +149,29 @@ Duration Nemesis::strike_memory() {
   return 300ms;
 }
 
+Duration Nemesis::strike_heirs() {
+  net::SimNetwork& network = world_.network;
+  const std::vector<net::Address>& addresses = world_.store.addresses();
+  const auto wait = [&] { network.run_for(Duration(below(Duration(400ms).count()))); };
+  const size_t leaver = below(kReplicas);
+  const size_t heir = (leaver + 1) % kReplicas;
+  const size_t forgetful = (leaver + 2) % kReplicas;
+  heal_all();
+  network.run_for(300ms);
+  backups_.at(forgetful) = {world_.store.disk(forgetful).table()};
+  world_.retire(leaver);
+  if (below(2) == 0) network.cut(addresses[heir], addresses[leaver]);
+  if (below(4) != 0) world_.store.start(leaver);
+  wait();
+  network.isolate(addresses[heir]);
+  wait();
+  stop_replica(leaver);
+  lose_disk(forgetful);
+  world_.store.start(forgetful);
+  network.heal();
+  return 300ms;
+}
+
 void Nemesis::heal_all() {
   world_.network.heal();
   resume_all();

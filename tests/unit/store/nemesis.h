@@ -19,6 +19,8 @@ class Nemesis {
   Duration strike();
   // Likewise, but always the rare fault that takes the most steps: see leave_the_forgetful.
   Duration strike_memory();
+  // Likewise, but replicas often hand over, and return behind a cut link.
+  Duration strike_heirs();
   void heal_all();
   // Whether some replica is missing what it once held.
   bool has_amnesiac();

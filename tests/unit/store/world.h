@@ -69,6 +69,14 @@ class World {
     wait(job);
     return result(job);
   }
+  // Stops a live replica as SIGTERM does.
+  void retire(size_t replica) {
+    store.replica(replica).retire();
+    network.transport(store.addresses().at(replica)).wake();
+    network.run_until([&] { return store.replica(replica).has_retired(); },
+                      network.now() + Merger::kHandOverPatience);
+    store.kill(replica);
+  }
   size_t root_of(const Hash& job) {
     const Time deadline = network.now() + 1min;
     do {
