@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <mutex>
-#include <random>
 #include <utility>
 #include <vector>
 
@@ -23,15 +22,9 @@ int64_t word_of(std::string_view words) {
   return static_cast<int64_t>(bits) ^ INT64_MIN;
 }
 
-uint64_t random_seed() {
-  std::random_device device;
-  return std::uniform_int_distribution<uint64_t>()(device);
-}
-
 }  // namespace
 
-Board::Board(Options options)
-    : options_(std::move(options)), next_id_(options_.seed ? *options_.seed : random_seed()) {}
+Board::Board(Options options) : options_(std::move(options)) {}
 
 Board::Search& Board::find(uint64_t id) {
   if (searches_.size() >= kMaxSearches) {
@@ -56,9 +49,9 @@ void Board::announce(Search& search) {
 uint64_t Board::open() {
   if (options_.is_in_order) return 0;
   const std::scoped_lock guard(lock_);
-  if (++next_id_ == 0) ++next_id_;
-  find(next_id_).is_shared = false;
-  return next_id_;
+  const uint64_t id = ids_.next();
+  find(id).is_shared = false;
+  return id;
 }
 
 bool Board::has_been_used() {

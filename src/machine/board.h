@@ -13,14 +13,14 @@
 
 #include "base/spin_lock.h"
 #include "base/time.h"
+#include "base/unique_numbers.h"
 
 namespace lazuli::machine {
 
 class Board {
  public:
   struct Options {
-    // It must differ between the nodes and the runs of a job. The default is random.
-    std::optional<uint64_t> seed;
+    uint64_t key_range = 0;  // See Note [Ranges of keys].
     std::function<Time()> clock = &now;
     std::function<void()> on_news;  // From any evaluator: take_news() has something.
     bool is_in_order = false;       // See Note [Searching in order].
@@ -88,7 +88,7 @@ class Board {
   const Options options_;
   std::atomic<bool> has_news_ = false;
   SpinLock lock_;
-  uint64_t next_id_;
+  UniqueNumbers ids_{options_.key_range};
   uint64_t uses_ = 0;
   std::optional<Time> first_shown_;
   Duration showing_{};

@@ -258,8 +258,8 @@ class Machine : private heap::Roots {
   Interceptor* interceptor_ = nullptr;
   Interceptor::Codes intercepted_{};
   heap::Heap heap_;
-  table::Service tables_{heap_, options_.disk, options_.board.seed.value_or(0)};
-  memo::Service memo_{heap_, options_.board.seed.value_or(0), [this](Value thunk) {
+  table::Service tables_{heap_, options_.disk, options_.board.key_range};
+  memo::Service memo_{heap_, memo::scramble(options_.board.key_range), [this](Value thunk) {
                         const Value value = peek(thunk);
                         return is_failure(value) && reason_of(value) != Reason::Error;
                       }};

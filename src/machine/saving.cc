@@ -41,10 +41,12 @@ TaskId Machine::restore(SavedTask saved) {
 
 // Note [Ranges of keys]
 // The parts of a snapshot may come together in one heap, and go on into further snapshots. So each node of
-// each run gives out keys from a range of its own, which is above those of the runs before.
+// each run gives out keys from a range of its own, which is above those of the runs before. The numbers of
+// its searches, exchanges and memo tables go by the same range.
 namespace {
 constexpr int kKeyRangeBits = 36;
 constexpr uint64_t kKeyRanges = uint64_t{1} << (63 - Value::kPayloadShift - kKeyRangeBits);
+static_assert(kKeyRanges <= uint64_t{1} << UniqueNumbers::kRangeBits);
 }  // namespace
 
 void Cells::use_range(uint64_t number) {

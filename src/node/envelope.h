@@ -2,6 +2,8 @@
 // the body, so that neither adding it nor taking it off copies a large packet.
 #pragma once
 
+#include <absl/numeric/int128.h>
+
 #include <cstdint>
 #include <string>
 #include <utility>
@@ -17,7 +19,19 @@ using wire::join_hashes;
 using wire::parse;
 using wire::split_hashes;
 
-using RunId = uint64_t;
+// Nothing else tells one run's values from another's: see docs/identities.md.
+using RunId = absl::uint128;
+
+inline std::string_view run_id_bytes(const RunId& run) {
+  return {reinterpret_cast<const char*>(&run), sizeof run};
+}
+
+// From the first bytes. Throws Error.
+inline RunId read_run_id(std::string_view bytes) {
+  ByteReader in(bytes);
+  const uint64_t low = in.word();
+  return absl::MakeUint128(in.word(), low);
+}
 
 inline RunId make_run_id(const Hash& job, uint64_t attempt, const net::Peer& root, Time start) {
   ByteWriter out;
@@ -25,12 +39,12 @@ inline RunId make_run_id(const Hash& job, uint64_t attempt, const net::Peer& roo
   out.word(attempt);
   root.write(out);
   out.word(start.time_since_epoch().count());
-  return Hash::of(out.view()).prefix();
+  return read_run_id(Hash::of(out.view()).view());
 }
 
 inline void send_in_run(net::Transport& transport, const net::Peer& to, net::Channel channel, RunId run,
                         std::string body, net::Priority priority = net::Priority::kUrgent) {
-  body.append(reinterpret_cast<const char*>(&run), sizeof run);
+  body.append(run_id_bytes(run));
   transport.send(to, channel, std::move(body), priority);
 }
 
@@ -38,7 +52,7 @@ inline void send_in_run(net::Transport& transport, const net::Peer& to, net::Cha
 inline RunId take_run_id(std::string& bytes) {
   if (bytes.size() < sizeof(RunId)) throw Error("malformed message: it names no run");
   const size_t body_bytes = bytes.size() - sizeof(RunId);
-  const RunId run = ByteReader(std::string_view(bytes).substr(body_bytes)).word();
+  const RunId run = read_run_id(std::string_view(bytes).substr(body_bytes));
   bytes.resize(body_bytes);
   return run;
 }

@@ -310,7 +310,7 @@ wire::Order Job::start_order() {
   wire::Order order;
   wire::Start& start = *order.mutable_start();
   *start.mutable_spec() = spec_;
-  start.set_run(run_);
+  start.set_key_range(tree_.key_range());
   start.set_self(context_.transport.self().bytes());
   start.set_root(tree_.roster().root().bytes());
   start.set_start_ns(tree_.start().time_since_epoch().count());

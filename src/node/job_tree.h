@@ -67,6 +67,8 @@ class JobTree {
   [[nodiscard]] bool has_spread() const { return has_spread_; }
   [[nodiscard]] bool wants_timelines() const { return wants_timelines_; }
   [[nodiscard]] size_t place() const { return place_; }
+  // See Note [Ranges of keys].
+  [[nodiscard]] uint64_t key_range() const { return spec_.restore().key_ranges() + place_; }
   [[nodiscard]] Time start() const { return start_; }
   [[nodiscard]] const sched::Roster& roster() const { return roster_; }
   [[nodiscard]] const wire::Cut& cut() const { return cut_; }

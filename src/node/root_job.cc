@@ -256,7 +256,7 @@ void RootJob::on_death(const Death& death, Time now) {
   if (death.kind == Death::Kind::kCrashed) {
     store::Crash crash;
     crash.set_job(spec().job());
-    crash.set_incarnation(run_id());
+    crash.set_incarnation(absl::Uint128Low64(run_id()));
     crash.set_cause(death.cause);
     context().on_crash(crash);
   }

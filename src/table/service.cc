@@ -18,6 +18,7 @@ constexpr size_t kDraftHeadWords = 2;
 constexpr Word kSealed = 3;
 // An exchange's number is never 0, and has these bits free.
 constexpr Word kRoleMask = 3;
+static_assert(kRoleMask <= UINT64_MAX >> UniqueNumbers::kBits);
 
 Draft draft_of(Value bytes, Word layout) {
   const std::span<const Word> words = words_of(bytes);
@@ -48,11 +49,11 @@ size_t mail_limit_bytes(const heap::Heap& heap) {
 
 }  // namespace
 
-Service::Service(heap::Heap& heap, Disk* disk, uint64_t seed)
+Service::Service(heap::Heap& heap, Disk* disk, uint64_t key_range)
     : heap_(heap),
       mailbox_(mail_limit_bytes(heap), disk),
       spares_(heap.limit_bytes() / 4, disk),
-      next_exchange_(seed) {}
+      exchanges_(key_range) {}
 
 uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
   switch (primitive) {
@@ -79,7 +80,7 @@ uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
     case Primitive::ShardsPlace:
       return box(heap_, place(Value{a}, b & ~kRoleMask, static_cast<Role>(b & kRoleMask)));
     case Primitive::ExchangeOpen:
-      return (next_exchange_.fetch_add(2 * (kRoleMask + 1)) & ~kRoleMask) | (kRoleMask + 1);
+      return exchanges_.next() * (kRoleMask + 1);
     case Primitive::ExchangeClose:
       close(a);
       if (courier_ != nullptr) courier_->close(a);

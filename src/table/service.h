@@ -7,6 +7,7 @@
 
 #include "base/primitive.h"
 #include "base/spin_lock.h"
+#include "base/unique_numbers.h"
 #include "heap/heap.h"
 #include "table/blocks.h"
 #include "table/courier.h"
@@ -25,8 +26,8 @@ class Service {
     Time made_at;
   };
 
-  // `seed` must differ between the nodes and the runs of a job. The disk may be null.
-  Service(heap::Heap& heap, Disk* disk, uint64_t seed);
+  // See Note [Ranges of keys]. The disk may be null.
+  Service(heap::Heap& heap, Disk* disk, uint64_t key_range);
 
   static constexpr bool serves(Primitive primitive) {
     return (primitive >= Primitive::BlockSort && primitive <= Primitive::MailCollect) ||
@@ -60,7 +61,7 @@ class Service {
   Mailbox mailbox_;
   Spares spares_;
   Courier* courier_ = nullptr;
-  std::atomic<uint64_t> next_exchange_;
+  UniqueNumbers exchanges_;
   std::atomic<uint64_t> misses_ = 0;
   SpinLock lock_;  // For the rest.
   Level level_{.made_at = now()};

@@ -11,8 +11,6 @@
 
 namespace lazuli::worker {
 
-using RunId = uint64_t;
-
 // The node's: see node/context.h.
 struct Settings {
   std::string name;

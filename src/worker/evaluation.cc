@@ -34,8 +34,8 @@ size_t limit_of(const wire::Spec& spec, const Settings& settings) {
 
 }  // namespace
 
-Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec, const net::Peer& root,
-                       Timeline& timeline, Time now)
+Evaluation::Evaluation(const Context& context, uint64_t key_range, const wire::Spec& spec,
+                       const net::Peer& root, Timeline& timeline, Time now)
     : context_(context),
       timeline_(timeline),
       limit_bytes_(limit_of(spec, context.settings)),
@@ -51,9 +51,7 @@ Evaluation::Evaluation(const Context& context, RunId run, const wire::Spec& spec
                 {spec.arguments().begin(), spec.arguments().end()},
                 context.settings.safe_points_per_run,
                 file_names(spec),
-                {.seed = Hash::of(fmt::format("{} {} {}", context.node.self().bytes(), run,
-                                              now.time_since_epoch().count()))
-                             .prefix(),
+                {.key_range = key_range,
                  .clock = [this] { return context_.clock.read({}); },
                  .on_news = [this] { context_.node.wake(); },
                  .is_in_order = spec.is_in_order()},

@@ -42,7 +42,7 @@ class Evaluation : public Work,
                    private sched::Stealing::Host {
  public:
   // Throws Error if the blocks are not a whole program, or if there is no room for a heap.
-  Evaluation(const Context& context, RunId run, const wire::Spec& spec, const net::Peer& root,
+  Evaluation(const Context& context, uint64_t key_range, const wire::Spec& spec, const net::Peer& root,
              Timeline& timeline, Time now);
 
   // `first_victim` is the next node to steal from.

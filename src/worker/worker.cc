@@ -58,7 +58,7 @@ Worker::Worker(Seam& node, sched::Clock& clock, Crew& crew, Disk& disk, const wi
       processor_time_at_last_count_(clock.process_time()) {
   try {
     load_code(start.code());
-    evaluation_ = std::make_unique<Evaluation>(context_, start.run(), start.spec(),
+    evaluation_ = std::make_unique<Evaluation>(context_, start.key_range(), start.spec(),
                                                net::Peer::from_bytes(start.root()), timeline_, now);
     snapshots_.open(*evaluation_, start);
     evaluation_->set_room(start.room_bytes());

@@ -52,7 +52,7 @@ foreach(subject rollback scheduling memory spill memo laziness delivery search l
 endforeach()
 
 target_sources(rollback_test PRIVATE epochs_test.cc)
-target_sources(memo_test PRIVATE overruns_test.cc)
+target_sources(memo_test PRIVATE numbers_test.cc overruns_test.cc)
 
 # These two take as long as the rest of it.
 set(long_rollbacks *OutliveTwoRoots:*ARootThatDrains*)

@@ -29,7 +29,9 @@ void give_up(Partners& partners, const net::Peer& keeper, const Vault::File& fil
 
 std::string PartShelf::file_suffix() const {
   constexpr size_t kDigits = 24;
-  return Hash::of(fmt::format("{} {}", run_, context_.transport.self().bytes())).hex().substr(0, kDigits);
+  return Hash::of(fmt::format("{} {}", run_id_bytes(run_), context_.transport.self().bytes()))
+      .hex()
+      .substr(0, kDigits);
 }
 
 Vault::File PartShelf::file_of(uint32_t epoch) const {

@@ -10,6 +10,8 @@
 // together.
 #pragma once
 
+#include <absl/numeric/int128.h>
+
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -22,7 +24,7 @@ namespace lazuli::sched {
 
 class FairShare {
  public:
-  using JobKey = uint64_t;
+  using JobKey = absl::uint128;
 
   // A job that outlasts it slows to an equal share, so it is well above the time of a job that feels instant.
   static constexpr Duration kCredit = 400ms;

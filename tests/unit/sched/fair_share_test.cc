@@ -7,10 +7,12 @@
 namespace lazuli::sched {
 namespace {
 
+using Key = FairShare::JobKey;
+
 // The milliseconds that each job gets.
-std::map<uint64_t, int> run(FairShare& shares, const std::vector<uint64_t>& ready, int milliseconds) {
-  std::map<uint64_t, int> got;
-  uint64_t job = ready.front();
+std::map<Key, int> run(FairShare& shares, const std::vector<Key>& ready, int milliseconds) {
+  std::map<Key, int> got;
+  Key job = ready.front();
   for (int i = 0; i < milliseconds; ++i) {
     job = shares.choose(ready, job).value_or(job);
     shares.charge(job, 1ms);
@@ -22,10 +24,10 @@ std::map<uint64_t, int> run(FairShare& shares, const std::vector<uint64_t>& read
 TEST(FairShare, ManyJobsGainAUserNothing) {
   FairShare shares;
   shares.add(1, "one");
-  for (const uint64_t job : {2, 3, 4}) shares.add(job, "many");
+  for (const Key job : {2, 3, 4}) shares.add(job, "many");
   auto got = run(shares, {1, 2, 3, 4}, 6000);
   EXPECT_NEAR(got[1], 3000, 10);
-  for (const uint64_t job : {2, 3, 4}) EXPECT_NEAR(got[job], 1000, 10);
+  for (const Key job : {2, 3, 4}) EXPECT_NEAR(got[job], 1000, 10);
 }
 
 TEST(FairShare, AShortJobRunsAtOnceBesideLongOnes) {
@@ -61,7 +63,7 @@ TEST(FairShare, AStreamOfNewJobsEarnsCreditOnlyOnce) {
   FairShare shares;
   shares.add(0, "long");
   int long_job_ms = 0;
-  for (uint64_t job = 1; job <= 100; ++job) {
+  for (Key job = 1; job <= 100; ++job) {
     shares.add(job, "stream");
     long_job_ms += run(shares, {0, job}, 60)[0];
     shares.remove(job);
@@ -73,7 +75,7 @@ TEST(FairShare, AUsersShortJobsDoNotStarveTheirLongOne) {
   FairShare shares;
   shares.add(0, "owner");
   int long_job_ms = 0;
-  for (uint64_t job = 1; job <= 500; ++job) {
+  for (Key job = 1; job <= 500; ++job) {
     shares.add(job, "owner");
     long_job_ms += run(shares, {0, job}, 60)[0];
     shares.remove(job);
@@ -88,12 +90,12 @@ TEST(FairShare, ALongJobGetsAnEqualPartBesideASweepOfItsUser) {
   for (const uint64_t at_once : {1, 2, 5}) {
     FairShare shares;
     // These are on the node, and have no work there.
-    for (uint64_t idle = 1; idle <= 20; ++idle) shares.add(UINT64_MAX - idle, "owner");
-    std::vector<uint64_t> ready;
-    uint64_t next = 0;
+    for (Key idle = 1; idle <= 20; ++idle) shares.add(UINT64_MAX - idle, "owner");
+    std::vector<Key> ready;
+    Key next = 0;
     while (next <= at_once) shares.add(ready.emplace_back(next++), "owner");
-    std::map<uint64_t, int> got;
-    uint64_t job = 0;
+    std::map<Key, int> got;
+    Key job = 0;
     for (int milliseconds = 0; milliseconds < 60'000; ++milliseconds) {
       job = shares.choose(ready, job).value_or(0);
       shares.charge(job, 1ms);
@@ -109,7 +111,7 @@ TEST(FairShare, ALongJobGetsAnEqualPartBesideASweepOfItsUser) {
 TEST(FairShare, AUserOnFewNodesGetsMoreOfThisOneButAtMostHalf) {
   for (const auto& [breadth, expected_ms] : {std::pair{1.0, 2000}, {0.5, 3636}, {0.001, 10'000}}) {
     FairShare shares;
-    std::vector<uint64_t> ready;
+    std::vector<Key> ready;
     for (uint64_t job = 0; job < 10; ++job) shares.add(ready.emplace_back(job), std::to_string(job));
     shares.set_breadth(0, breadth);
     run(shares, ready, 10'000);
