@@ -120,7 +120,10 @@ Value CrossingsJoiner::guard(Value value, Value route) {
 
 Address CrossingsJoiner::offer(Value value, PeerId reader) {
   Tables& tables = heap_.tables;
-  const Entry entry = tables.directory.name(tables.machine.inspect(value));
+  const Placeholder* record = tables.placeholders.of(value);
+  const Entry entry = record != nullptr && Routes::is_varying(record->route())
+                          ? tables.directory.add(value)
+                          : tables.directory.name(tables.machine.inspect(value));
   if (!value.is_evaluated()) tables.directory.set(entry, Flag::Shared);
   tables.holds.add(reader, entry);
   return tables.directory.address(entry);

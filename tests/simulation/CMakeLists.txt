@@ -1,5 +1,4 @@
-add_library(simulation STATIC cluster.cc observer.cc program.cc recalled_reports.cc scenario.cc shapes.cc
-                              sim_node.cc sim_worker.cc)
+add_library(simulation STATIC cluster.cc observer.cc program.cc scenario.cc shapes.cc sim_node.cc sim_worker.cc)
 target_include_directories(simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_compile_definitions(simulation PUBLIC LAZULI_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
                                               LAZULI_COMPILER_CACHE="${CMAKE_CURRENT_BINARY_DIR}/cache")

@@ -114,14 +114,11 @@ std::string disagreement_after_repairs(const Program& program, Observer::Exempti
 }
 
 TEST(OneValue, ARepairedReportOfASearchHasANewAddress) {
-  const std::string seen =
-      disagreement_after_repairs(memos("search", 6), {.repaired_reports = false, .names_of_tables = true});
-  KNOWN_BUG(EXPECT_EQ(seen, ""), "another value");
+  EXPECT_EQ(disagreement_after_repairs(memos("search", 6), {.names_of_tables = false}), "");
 }
 
 TEST(OneValue, SoHasARepairedMemoisedFunction) {
-  const std::string seen =
-      disagreement_after_repairs(memos("returned", 12), {.repaired_reports = true, .names_of_tables = false});
+  const std::string seen = disagreement_after_repairs(memos("returned", 12), {.names_of_tables = false});
   KNOWN_BUG(EXPECT_EQ(seen, ""), "another value");
 }
 

@@ -30,7 +30,6 @@ std::optional<std::string> repeated_entry(std::string_view log) {
 }
 
 bool Observer::on_event() {
-  if (exemptions_.repaired_reports && reports_.are_possible()) follow_reports();
   for (Gaze& gaze : gazes_) {
     gaze.credit += gaze.objects_per_event;
     if (gaze.credit <= 0) continue;
@@ -40,25 +39,12 @@ bool Observer::on_event() {
   return disagreement_.empty();
 }
 
-// It reads every placeholder, so it waits for the job's first search.
-void Observer::follow_reports() {
-  for (size_t node = 0; node < cluster_.size(); ++node) {
-    if (cluster_.node(node) == nullptr) continue;
-    for (const auto& [run, job] : cluster_.node(node)->node().jobs()) {
-      if (job->evaluation() == nullptr) continue;
-      has_searched_ = has_searched_ || job->evaluation()->machine().board().has_been_used();
-      if (has_searched_) reports_.follow_loans(absl::HashOf(run), job->evaluation()->global_heap());
-    }
-  }
-}
-
 void Observer::look_at(size_t node, Gaze& gaze) {
   if (cluster_.node(node) == nullptr) return;
   for (const auto& [run, job] : cluster_.node(node)->node().jobs()) {
     if (job->evaluation() == nullptr) continue;
     job->evaluation()->global_heap().observe([&](const net::Peer& origin, uint64_t slot, Value value) {
-      const uint64_t place = place_of(absl::HashOf(run), origin, slot);
-      if (reports_.has(place)) return;
+      const uint64_t place = absl::HashOf(run, origin, slot);
       objects_left_ = gaze.objects_per_value;
       see({.place = place, .origin = &origin, .slot = slot}, value, gaze.depth);
       gaze.credit -= gaze.objects_per_value - objects_left_;

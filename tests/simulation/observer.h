@@ -11,7 +11,6 @@
 #include <vector>
 
 #include "simulation/cluster.h"
-#include "simulation/recalled_reports.h"
 
 namespace lazuli::simulation {
 
@@ -21,13 +20,12 @@ std::optional<std::string> repeated_entry(std::string_view log);
 
 class Observer {
  public:
-  // The promise is known to fail for these: see docs/promises.md.
+  // The promise is known to fail for this: see docs/promises.md.
   struct Exemptions {
-    bool repaired_reports;
     bool names_of_tables;
   };
 
-  explicit Observer(Cluster& cluster, Exemptions exemptions = {true, true})
+  explicit Observer(Cluster& cluster, Exemptions exemptions = {true})
       : cluster_(cluster), exemptions_(exemptions) {}
 
   // Call it after every event. Returns false once two observations have disagreed.
@@ -52,15 +50,12 @@ class Observer {
   };
 
   bool is_name_of_table(Value value);
-  void follow_reports();
   void look_at(size_t node, Gaze& gaze);
   void see(Sight sight, Value value, int depth);
   void compare_sights(size_t node);
 
   Cluster& cluster_;
   const Exemptions exemptions_;
-  RecalledReports reports_{cluster_.program().executable};
-  bool has_searched_ = false;
   absl::flat_hash_map<uint64_t, uint64_t> heads_;  // By place.
   std::vector<Sight> sights_;                      // That have yet to be compared.
   std::array<Gaze, 2> gazes_{Gaze{.depth = 3, .objects_per_event = 40},

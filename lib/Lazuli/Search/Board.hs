@@ -3,7 +3,7 @@
 -- | What a search asks of the runtime. All of it depends on timing, and none of it may decide the answer.
 module Lazuli.Search.Board
   ( Board, Key (..), Verdict (..), openBoard, isInOrder, closeBoard, shareBest, shareTime, attempt, packWords, unpackWords
-  , keyWords, wordsKey, doubtful, isDoubtful, shareBound, shareText
+  , keyWords, wordsKey, doubtful, isDoubtful, shareBound, shareText, varyingMark
   ) where
 
 import Data.Char (ord)
@@ -37,6 +37,12 @@ isInOrder (Board board) = board == 0
 closeBoard :: Board -> a -> Int
 {-# NOINLINE closeBoard #-}
 closeBoard (Board board) !after = boardClose board after
+
+-- | A thunk that has this among its variables gets an address for each evaluation: see Note [Varying thunks] in the
+-- runtime. It depends on a count only so that the optimiser cannot make it part of the thunk's code.
+varyingMark :: Int -> Int
+{-# NOINLINE varyingMark #-}
+varyingMark count = 0x3b91c527e0d64f + min 0 count
 
 -- | Gives the better of this and the best that the node has heard of.
 shareBest :: Board -> Maybe Key -> Maybe Key

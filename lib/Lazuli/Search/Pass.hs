@@ -75,10 +75,11 @@ explore !this !scene [Fresh index count nodes] = visit this scene index count no
 explore this scene [Below index cost todos] = report {open = below index cost (open report)}
   where
     report = explore this scene {parentCost = cost, depth = depth scene + 1, trail = index : trail scene} todos
-explore this scene (todo : others) = later `par` report `pseq` report <> unflatten later
+explore this scene (todo : others) = mark `pseq` later `par` report `pseq` report <> unflatten later
   where
     report = explore this scene [todo]
-    later = flatten (known scene) (explore this scene others)
+    !mark = varyingMark (depth scene)
+    later = flatten mark (known scene) (explore this scene others)
 
 diveMicros, patienceMicros :: Int
 diveMicros = 2000
@@ -141,9 +142,9 @@ halved = concatMap $ \todo -> case todo of
   _ -> [todo]
 
 -- | Leaves out the best solution if the reader knows it.
-flatten :: Maybe Key -> Report -> Bytes
-flatten given (Report found visited cut troubled todos) =
-  packWords (visited : cut : fromEnum troubled : length key : key ++ list todos [])
+flatten :: Int -> Maybe Key -> Report -> Bytes
+flatten mark given (Report found visited cut troubled todos) =
+  packWords (mark : visited : cut : fromEnum troubled : length key : key ++ list todos [])
   where
     key = if found == given then [] else keyWords found
     list items rest = length items : foldr one rest items
@@ -152,7 +153,7 @@ flatten given (Report found visited cut troubled todos) =
 
 unflatten :: Bytes -> Report
 unflatten bytes = case unpackWords bytes of
-  visited : cut : troubled : size : rest -> case splitAt size rest of
+  _ : visited : cut : troubled : size : rest -> case splitAt size rest of
     (key, todos) -> Report (wordsKey key) visited cut (troubled == 1) (fst (list todos))
   _ -> malformed
   where

@@ -95,6 +95,7 @@ void Fetcher::ask(Placeholder& record) {
     ++record.failures;
   }
   if (record.is_lent()) return recall(record);
+  unbind_if_varying(record);
   spread_sightings(tables_);
   for (; std::optional<Anchor> anchor = waypoints_.anchor(record.route(), record.failures - 1);
        ++record.failures) {
@@ -178,11 +179,24 @@ void Fetcher::recall(Placeholder& record) {
   // The collector evaluates selectors, so a recipe need not be a thunk any more.
   const bool is_thunk = !recipe.is_evaluated() && recipe.header().is_thunk();
   const bool is_idle_spark = is_thunk && record.role == Role::Spark && !record.is_demanded();
-  if (is_thunk) tables_.directory.set(tables_.directory.bind(record.address, recipe), Flag::Settled);
+  Directory& directory = tables_.directory;
+  const bool needs_address = unbind_if_varying(record);
+  if (is_thunk)
+    directory.set(needs_address ? directory.add(recipe) : directory.bind(record.address, recipe),
+                  Flag::Settled);
   tables_.placeholders.resolve(record, recipe);
   ++tables_.counters.repairs;
   if (is_thunk) tables_.reruns.expect(recipe);
   if (is_idle_spark) tables_.host.respark(recipe);
+}
+
+bool Fetcher::unbind_if_varying(const Placeholder& record) {
+  if (!record.address || !Routes::is_varying(record.route())) return false;
+  const Entry entry = tables_.directory.find(record.address);
+  if (entry == kNoEntry) return true;
+  if (tables_.placeholder_at(entry) != &record || tables_.directory.has(entry, Flag::Pinned)) return false;
+  tables_.directory.unbind(entry);
+  return true;
 }
 
 bool Fetcher::take_back(PeerId borrower) {
@@ -273,6 +287,7 @@ void Fetcher::on_reply(ByteReader& in, PeerId from) {
     if (const Entry entry = tables_.directory.find(asked.remote);
         entry != kNoEntry && !reply.value.is_evaluated())
       tables_.directory.set(entry, Flag::Spent);
+    if (!reply.value.is_evaluated()) unbind_if_varying(*record);
     tables_.placeholders.resolve(*record, reply.value);
   }
   keep(asked, route, reply);

@@ -89,6 +89,8 @@ class Fetcher {
   void change_source(Placeholder& record, PeerId source);
   void follow_relay(const Placeholder& record);
   void recall(Placeholder& record);
+  // Returns whether its address now stands for nothing here. See Note [Varying thunks].
+  bool unbind_if_varying(const Placeholder& record);
   static void turn_to_holder(Placeholder& record);
   void give_up(Placeholder& record);
 

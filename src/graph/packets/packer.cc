@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "graph/messages.h"
+#include "graph/thunks/varying.h"
 
 namespace lazuli::graph {
 namespace {
@@ -365,7 +366,7 @@ void Packer::put_unevaluated(Value value, Place place) {
       (place.is_root || (!is_lost(value) && writer_.admit(machine::message_of(value).size()))))
     return writer_.put_failure(value);
   Directory& directory = tables_.directory;
-  const Entry entry = directory.name(value);
+  const Entry entry = is_varying(value, value.header()) ? directory.add(value) : directory.name(value);
   if (directory.visit(entry)) return writer_.put_seen(directory.address(entry));
 
   if (try_recipe(value, entry, place)) return;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "graph/thunks/varying.h"
 #include "machine/spill/objects.h"
 
 namespace lazuli::graph {
@@ -23,6 +24,8 @@ enum Link : uint32_t { kRun = machine::kFirstOwnConstructor, kPeer, kRecipe, kFo
 enum Word : uint8_t { kBirth, kSize, kFirst, kSecond, kWords };
 // Added to the birth of a route that has no recipe.
 constexpr uint64_t kNoRecipe = uint64_t{1} << 63;
+// Added to a birth, which is otherwise even.
+constexpr uint64_t kVarying = 1;
 // A route's size counts the links on its longest way, and this much for each fork.
 constexpr uint64_t kForkSize = uint64_t{1} << 32;
 
@@ -41,7 +44,8 @@ bool Growth::is_runaway(size_t pinned_bytes) {
 Value Routes::make_link(uint32_t kind, Value rest, uint64_t first, uint64_t second) {
   const Value link = heap_.allocate(Header::make(Kind::Constructor, kind, 1, kWords));
   link.pointer(0) = rest;
-  link.raw(kBirth) = rest.is_immediate() ? ++births_ + (kind == kRecipe ? 0 : kNoRecipe) : rest.raw(kBirth);
+  link.raw(kBirth) =
+      rest.is_immediate() ? 2 * ++births_ + (kind == kRecipe ? 0 : kNoRecipe) : rest.raw(kBirth);
   link.raw(kSize) = rest.is_immediate() ? 1 : rest.raw(kSize) + 1;
   link.raw(kFirst) = first;
   link.raw(kSecond) = second;
@@ -51,7 +55,9 @@ Value Routes::make_link(uint32_t kind, Value rest, uint64_t first, uint64_t seco
 Value Routes::from_recipe(Value thunk) {
   const Id id = recipes_.add({.thunk = thunk});
   young_.push_back(id);
-  return recipes_[id].anchor = make_link(kRecipe, {}, id, 0);
+  const Value link = make_link(kRecipe, {}, id, 0);
+  if (!thunk.is_evaluated() && graph::is_varying(thunk, thunk.header())) link.raw(kBirth) += kVarying;
+  return recipes_[id].anchor = link;
 }
 
 // Another thunk can take over a selector's address, but only its own copies have that of any other thunk.
@@ -136,6 +142,8 @@ std::optional<Run> Routes::run_of(Value route) {
 uint64_t Routes::birth(Value route) { return route.is_immediate() ? UINT64_MAX : route.raw(kBirth); }
 
 bool Routes::has_recipe(Value route) { return birth(route) < kNoRecipe; }
+
+bool Routes::is_varying(Value route) { return has_recipe(route) && birth(route) % 2 == kVarying; }
 
 void Routes::add_sighting(Sighting sighting) {
   if (sightings_.size() == kMaxSightings) sightings_.pop_front();

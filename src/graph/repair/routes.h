@@ -87,6 +87,8 @@ class Routes {
   // Tells when its first recipe was made, or without one its last anchor.
   static uint64_t birth(Value route);
   static bool has_recipe(Value route);
+  // Whether its first recipe is: see Note [Varying thunks].
+  static bool is_varying(Value route);
   // The older is the less likely to depend on the other's recipe. One without a recipe is younger than any
   // with.
   static bool is_older(Value route, Value other) { return birth(route) < birth(other); }

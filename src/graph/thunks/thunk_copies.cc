@@ -7,12 +7,14 @@
 
 #include "code/snapshot.h"
 #include "graph/tables.h"
+#include "graph/thunks/varying.h"
 
 namespace lazuli::graph {
 
 bool ThunkCopies::suits(Value object, Header header, PeerId reader) {
   if (header.kind() != Kind::Thunk || reader == kSelf) return false;
-  if (!tables_.costs.verdict(tables_.code.of(header).number).is_copyable()) return false;
+  if (!tables_.costs.verdict(tables_.code.of(header).number).is_copyable() || is_varying(object, header))
+    return false;
   if (tables_.links.peer(reader) != tables_.options.root) return true;
   const std::optional<Snapshot> snapshot = Snapshot::of(object, header);
   return snapshot && is_closed(snapshot->pointers(), reader);
