@@ -9,7 +9,8 @@
 namespace lazuli::graph {
 namespace {
 
-constexpr uint64_t kMaxLinks = 4096;
+constexpr uint64_t kLinksPerCut = 4096;
+constexpr size_t kLimitPerRoute = 32;
 constexpr uint64_t kMaxForks = 32;
 constexpr size_t kMaxSightings = size_t{1} << 16;
 constexpr size_t kMaxSightedBytes = size_t{8} << 20;
@@ -52,12 +53,20 @@ Value Routes::make_link(uint32_t kind, Value rest, uint64_t first, uint64_t seco
   return link;
 }
 
+bool Routes::is_full(Value route) const {
+  constexpr size_t kLinkBytes = (2 + kWords) * sizeof(uint64_t);
+  return links_in(route) >= std::max(kLinksPerCut, heap_.limit_bytes() / kLimitPerRoute / kLinkBytes);
+}
+
+void Routes::set_recipe(Value link, Value thunk) {
+  link.raw(kFirst) = young_.emplace_back(recipes_.add({.anchor = link, .thunk = thunk}));
+}
+
 Value Routes::from_recipe(Value thunk) {
-  const Id id = recipes_.add({.thunk = thunk});
-  young_.push_back(id);
-  const Value link = make_link(kRecipe, {}, id, 0);
+  const Value link = make_link(kRecipe, {}, 0, 0);
   if (!thunk.is_evaluated() && graph::is_varying(thunk, thunk.header())) link.raw(kBirth) += kVarying;
-  return recipes_[id].anchor = link;
+  set_recipe(link, thunk);
+  return link;
 }
 
 // Another thunk can take over a selector's address, but only its own copies have that of any other thunk.
@@ -71,12 +80,12 @@ Value Routes::to_variables(Value loan_route, Header thunk) {
 }
 
 Value Routes::through_peer(PeerId peer, Address address, Value rest) {
-  if (!rest.is_immediate() && links_in(rest) >= kMaxLinks) rest = {};
+  if (!rest.is_immediate() && is_full(rest)) rest = {};
   return make_link(kPeer, rest, uint64_t{peer} << 32 | address.origin, address.slot);
 }
 
 Value Routes::extend(Value route, Run run) {
-  if (route.is_immediate() || links_in(route) >= kMaxLinks) return {};
+  if (route.is_immediate() || is_full(route)) return {};
   if (route.header().low() == kRun && route.raw(kFirst) == run.field) {
     return make_link(kRun, route.pointer(0), run.field, route.raw(kSecond) + run.count);
   }
@@ -93,6 +102,25 @@ Value Routes::either(Value first, Value second) {
   fork.raw(kSize) =
       (forks_in(first) + forks_in(second) + 1) * kForkSize + std::max(links_in(first), links_in(second));
   return fork;
+}
+
+void Routes::cut(Value route, absl::FunctionRef<Value(Value)> make_placeholder) {
+  if (length(route) <= kLinksPerCut) return;
+  // Each rest that is still to be read, and whether a run leads from it. Without one, a cut would gain
+  // nothing.
+  for (std::vector<std::pair<Value, bool>> rests{{route, false}}; !rests.empty();) {
+    auto [link, has_path] = rests.back();
+    rests.pop_back();
+    for (; length(link) >= kLinksPerCut; link = link.pointer(0)) {
+      if (link.header().low() == kFork) rests.emplace_back(link.pointer(1), has_path);
+      const std::optional<Run> run = run_of(link);
+      if (!run || !std::exchange(has_path, true) || links_in(link) % kLinksPerCut != 0) continue;
+      const Value above = make_placeholder(make_link(kRun, link.pointer(0), run->field, run->count));
+      link.set_header(Header::make(Kind::Constructor, kRecipe, 1, kWords));
+      link.pointer(0) = {};
+      set_recipe(link, above);
+    }
+  }
 }
 
 std::optional<Anchor> Routes::anchor(Value route, size_t number) {

@@ -11,9 +11,14 @@
 // A route may pass several Peer anchors. They are tried nearest first, each with the path that leads from it.
 // Routes never travel: a receiver derives them from positions in the packet. An immediate is the empty route.
 //
+// A route may take a small part of the memory limit. Before a repair follows a long one, it is *cut*: a link
+// on the way becomes an anchor, whose recipe is a placeholder with the rest of the route. So no path is long,
+// and all that lies below a cut shares one repair of what lies above it.
+//
 // A recipe is kept only while a route starts from it, and yields if it pins ever more memory.
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <absl/hash/hash.h>
 
 #include <cstdint>
@@ -74,6 +79,9 @@ class Routes {
   // Tries all of `first` and then `second`, unless that makes too many ways.
   Value either(Value first, Value second);
 
+  // Cuts each of its ways, if it is long. It needs a pause.
+  void cut(Value route, absl::FunctionRef<Value(Value route)> make_placeholder);
+
   // Counts from 0.
   std::optional<Anchor> anchor(Value route, size_t number);
   // As anchor(), for one who will not use its recipe.
@@ -124,6 +132,8 @@ class Routes {
   };
 
   Value make_link(uint32_t kind, Value rest, uint64_t first, uint64_t second);
+  [[nodiscard]] bool is_full(Value route) const;
+  void set_recipe(Value link, Value thunk);
   void yield_if(bool (*test)(const Recipe&));
   bool trace_reached_recipes(heap::Collector& collector);
   void trace_sightings(heap::Collector& collector);

@@ -17,6 +17,9 @@ constexpr size_t kMaxPlaces = 4096;
 }  // namespace
 
 std::optional<Anchor> Waypoints::anchor(Value route, size_t number) {
+  tables_.routes.cut(route, [&](Value rest) {
+    return tables_.placeholders.make({.role = Placeholder::Role::Branch}, rest).remote;
+  });
   if (number > 0 || Routes::length(route) < kLeastLinks) return tables_.routes.anchor(route, number);
   std::vector<Value> links;
   Path path;
@@ -36,13 +39,15 @@ std::optional<Anchor> Waypoints::anchor(Value route, size_t number) {
     path.push_back(*run);
   }
   if (!anchor) return std::nullopt;
+  // Each cut has its own length.
+  const size_t start = absl::HashOf(Routes::birth(route), Routes::length(route) - path.size());
   while (anchor->value && anchor->path.empty() && path.size() > kOwnRuns) {
     std::optional<Value> place = anchor->value;
     for (uint64_t steps = path.back().count; place && steps > 0; --steps)
       place = step_to_evaluated(tables_, *place, path.back().field);
     if (!place) break;
     anchor->value = place;
-    anchor->way = extend_way(anchor->way.value_or(Routes::birth(route)), path.back());
+    anchor->way = extend_way(anchor->way.value_or(start), path.back());
     const Value link = links[path.size() - 1];
     path.pop_back();
     if (path.size() > kOwnRuns && Routes::length(link) % kLinksPerPlace != 0) continue;

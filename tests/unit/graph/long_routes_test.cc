@@ -1,0 +1,66 @@
+// Repairs far down a list whose tail keeps changing its field.
+#include <algorithm>
+#include <bit>
+#include <random>
+
+#include "graph/repair/routes.h"
+#include "unit/graph/heaps.h"
+
+namespace lazuli::graph {
+namespace {
+
+constexpr int64_t kCells = 30'000;
+
+// It has no period.
+size_t tail_of(int64_t cell) { return std::popcount(static_cast<uint64_t>(cell)) % 2; }
+
+Value make_list(Heaps::Node& node, bool is_lazy) {
+  Value list = Value::nullary(0);
+  for (int64_t cell = kCells - 1; cell >= 0; --cell) {
+    const Value element = is_lazy ? node.spark({}) : Value::small_word(cell);
+    list = tail_of(cell) == 1 ? node.pair(element, list) : node.pair(list, element);
+  }
+  return list;
+}
+
+TEST(LongRoutes, EveryElementIsRepairedInAnyOrder) {
+  PacketHeaps heaps(2);
+  Heaps::Node& root = heaps[0];
+  const heap::Handle result = root.keep(root.spark({}));
+  const heap::Handle borrowed = heaps.lend(0, 1, result.get());
+  ASSERT_TRUE(heaps[1].machine.try_claim(borrowed.get()));
+  heaps[1].machine.resolve(borrowed.get(), make_list(heaps[1], /*is_lazy=*/true));
+  std::vector<std::pair<int64_t, heap::Handle>> elements;
+  heap::Handle rest = root.keep(result.get());
+  for (int64_t cell = 0; cell < kCells; ++cell) {
+    const Value object = root.force(rest.get());
+    elements.emplace_back(cell, root.keep(object.pointer(1 - tail_of(cell))));
+    rest.set(object.pointer(tail_of(cell)));
+  }
+
+  heaps.kill(1);
+  root.force(elements.back().second.get());
+  ASSERT_FALSE(root.wanted.empty());
+  root.machine.heap().collect(true);
+  ASSERT_TRUE(root.machine.try_claim(root.wanted.front().get()));
+  root.machine.resolve(root.wanted.front().get(), make_list(root, /*is_lazy=*/false));
+  root.wanted.clear();
+  std::ranges::shuffle(elements, std::mt19937(1));
+  for (const auto& [cell, element] : elements) {
+    ASSERT_EQ(root.force(element.get()), Value::small_word(cell)) << cell;
+    if (cell % 1000 == 0) root.machine.heap().collect(cell % 3000 == 0);
+  }
+}
+
+TEST(LongRoutes, ThatOfAStreamTakesASmallPartOfTheLimit) {
+  Heaps heaps(1);
+  heap::Heap& heap = heaps[0].machine.heap();
+  Routes routes(heap);
+  size_t bytes = 0;
+  Value route = routes.through_peer(1, {1, 1}, {});
+  for (uint64_t cell = 0; !route.is_immediate(); route = routes.extend(route, {++cell % 2, 1}))
+    ASSERT_LT(bytes += route.header().words() * sizeof(Value), heap.limit_bytes() / 30);
+}
+
+}  // namespace
+}  // namespace lazuli::graph
