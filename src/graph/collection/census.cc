@@ -49,9 +49,28 @@ Time Census::due_at() const {
 }
 
 void Census::note_unreached(const heap::Collector& collector) {
+  lift_doom();
   if (!open_) return;
   claims_.note_unreached(collector);
   open_->has_change = !tables_.holds.take_confirmed().empty() || open_->has_change;
+  if (open_->is_strict && claims_.has_unreached()) doom_unreached(collector);
+}
+
+void Census::doom_unreached(const heap::Collector& collector) {
+  const auto is_unreached = [&](Value value) { return !collector.survives(value); };
+  for (const Entry entry : tables_.directory.entries()) {
+    if (is_unreached(tables_.directory.value(entry))) tables_.directory.set(entry, Flag::Doomed);
+  }
+  tables_.regions.for_each(
+      [&](Region& region) { region.has_doomed_hold = !region.is_own() && is_unreached(region.card); });
+  tables_.regions.origins().sweep(collector);
+  has_doomed_ = true;
+}
+
+void Census::lift_doom() {
+  if (!std::exchange(has_doomed_, false)) return;
+  tables_.directory.clear_all(Flag::Doomed);
+  tables_.regions.for_each([](Region& region) { region.has_doomed_hold = false; });
 }
 
 void Census::note_held(size_t bytes) {
@@ -115,8 +134,9 @@ void Census::end(Verdict verdict) {
   spdlog::debug("a census ends after {} waves, with verdict {} and {} holds dropped", ended.last_wave,
                 static_cast<int>(verdict), dropped);
   tables_.counters.holds_dropped += dropped;
-  // What has lost its holds must go before a packet names it again.
+  // What has lost its holds stays doomed until a collection takes it.
   has_dropped_ = has_dropped_ || dropped > 0 || (verdict == Verdict::Garbage && has_unreached);
+  if (!has_dropped_) lift_doom();
   rests_until_ = tables_.host.now() + (verdict == Verdict::CutShort ? kRetryInterval : 0ms);
   if (verdict == Verdict::CutShort) return;
   ended_at_ = tables_.host.now();
@@ -193,6 +213,8 @@ void Census::take_wave(Wave wave) {
   if (std::exchange(open_->last_wave, wave.number) == 0 || tables_.holds.has_doubts_in_flight())
     wave.findings = kChange;
   open_->wave = wave;
+  open_->is_strict = wave.is_strict;
+  if (!wave.is_strict && !has_dropped_) lift_doom();
 }
 
 Time Census::step(Time now) {

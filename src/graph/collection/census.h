@@ -14,10 +14,15 @@
 //      |  '-----'<--------------------'
 //      '-- no doubts, or a peer is lost, or a rival census wins --> end: nothing is dropped
 //
-// A packet can name a copy that was garbage, and so give a use to the holds below it, with no change to show
-// for it. So a node with unclaimed holds collects just before it passes on a strict wave. Claims go before
-// waves on a link, so none is under way after a wave without change. Garbage that is named between that
-// collection and the end may have lost a hold, which costs a repair or a restart, and never the answer.
+// Note [Doomed garbage]
+// Addresses are weak. A message that named some garbage would give a use to the holds below it, perhaps after
+// this node's last word in the census. So a node with unclaimed holds collects just before it passes on a
+// strict wave, and what it did not reach is then *doomed*, until a loose wave or the end. Claims go before
+// waves on a link, so none is under way after a wave without change.
+//
+// Only its holders can find a doomed entry. A packet that names it makes a *twin*, a new copy or placeholder
+// under a new address, and a shortcut to it is answered "lost". A region's doomed objects are decoded again,
+// and a mention replaces its doomed hold. If the wave finds that it was live after all, only sharing is lost.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -83,6 +88,7 @@ class Census {
     std::set<PeerId> neighbours;  // All are watched.
     uint64_t last_wave = 0;
     std::optional<Wave> wave;  // Until it is answered.
+    bool is_strict = false;    // The last wave was.
     bool has_change = false;   // Since a wave was last passed on.
   };
 
@@ -93,6 +99,8 @@ class Census {
   bool join_through(PeerId peer, Name name);
   void add_neighbour(PeerId peer);
   void end(Verdict verdict);
+  void doom_unreached(const heap::Collector& collector);
+  void lift_doom();
 
   ByteWriter& write(PeerId to, Kind kind, Name name);
   void on_claims(ByteReader& in, PeerId from, Name name);
@@ -119,7 +127,8 @@ class Census {
   size_t least_held_bytes_ = 0;  // Since the last census.
   size_t live_held_bytes_ = 0;   // A guess.
   bool was_in_vain_ = false;     // The last one that was not cut short.
-  bool has_dropped_ = false;     // Since the last major collection.
+  bool has_doomed_ = false;
+  bool has_dropped_ = false;  // Since the last major collection.
 };
 
 }  // namespace lazuli::graph

@@ -78,6 +78,7 @@ void Demands::on_fetch(PeerId from, Fetch fetch, std::optional<Value> subject) {
 
 // See Note [Shortcuts].
 bool Demands::is_dead_end(PeerId from, const Fetch& fetch, Entry entry) {
+  if (!fetch.is_repair && tables_.directory.is_hidden_from(entry, from)) return true;
   Placeholder* record = tables_.placeholder_at(entry);
   if (record == nullptr || record->address != fetch.address || fetch.is_repair) return false;
   if (tables_.directory.is_held_by(entry, from)) {

@@ -2,11 +2,29 @@
 
 namespace lazuli::graph {
 
+Entry Mentions::look_up(Address address) {
+  const Entry entry = tables_.directory.look_up(address);
+  if (!tables_.directory.is_doomed(entry)) return entry;
+  const auto twin = twins_.find(address);
+  return twin == twins_.end() ? kNoEntry : twin->second;
+}
+
+Entry Mentions::bind(Address address, Value object) {
+  Directory& directory = tables_.directory;
+  if (directory.is_doomed(directory.find(address))) return twins_[address] = directory.add(object);
+  return directory.bind(address, object);
+}
+
+void Mentions::make_way_for_loan(Address address) {
+  if (const Entry entry = tables_.directory.find(address); entry != kNoEntry)
+    tables_.directory.clear(entry, Flag::Doomed);
+}
+
 Mentions::Taken Mentions::take_reference(const Reference& reference, Place place) {
   Directory& directory = tables_.directory;
   const auto [address, sender, source, is_held, is_known, is_lazy, part_bytes] = reference;
   tables_.holds.confirm(address);
-  const Entry entry = directory.look_up(address);
+  const Entry entry = look_up(address);
   const Value old = entry == kNoEntry ? Value{} : look(tables_.machine, directory.value(entry));
   Placeholder* record = tables_.placeholders.of(old);
   if (entry != kNoEntry) note_sighting(directory.value(entry), place);
@@ -25,7 +43,7 @@ Mentions::Taken Mentions::take_reference(const Reference& reference, Place place
                                                    .part_bytes = part_bytes},
                                                   route_for(reference, place));
     tables_.placeholders.take_hold(made, sender, !is_held);
-    return {directory.bind(address, made.remote), Placeholders::id(made)};
+    return {bind(address, made.remote), Placeholders::id(made)};
   }
   if (record != nullptr && record->role != Placeholder::Role::Constant && record->address == address &&
       record->asked == kNoPeer && source != kSelf) {
@@ -72,14 +90,15 @@ Value Mentions::adopt(Entry entry, Value object) {
 Value Mentions::take_copy(Address address, Value thunk, PeerId sender) {
   Directory& directory = tables_.directory;
   Entry entry = directory.find(address);
+  if (directory.is_doomed(entry)) entry = look_up(address);
   const Placeholder* record = tables_.placeholder_at(entry);
   // A spark or an overrun waits for the one evaluation that counts.
   const bool is_refused =
       record != nullptr && !record->is_let_go &&
       (record->role == Placeholder::Role::Spark || record->role == Placeholder::Role::Overrun);
-  if (entry == kNoEntry) entry = directory.bind(address, thunk);
+  if (entry == kNoEntry) entry = bind(address, thunk);
   const Value value = is_refused ? directory.value(entry) : adopt(entry, thunk);
-  tables_.thunks.on_received(entry, thunk, value == thunk, sender);
+  tables_.thunks.on_received(entry, {thunk, address, sender}, value == thunk);
   return value;
 }
 

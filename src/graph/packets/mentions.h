@@ -2,6 +2,8 @@
 // is used, and a placeholder for it is resolved as soon as any packet brings it. Not thread-safe.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 
 #include "graph/repair/positions.h"
@@ -32,6 +34,13 @@ class Mentions {
 
   Mentions(Tables& tables, Positions& positions) : tables_(tables), positions_(positions) {}
 
+  void start_packet() { twins_.clear(); }
+  // As in Directory, but a doomed address stands for its twin. See Note [Doomed garbage].
+  Entry look_up(Address address);
+  Entry bind(Address address, Value object);
+  // A lent thunk can have no twin, since its lender will ask for it by its address.
+  void make_way_for_loan(Address address);
+
   Taken take_reference(const Reference& reference, Place place);
   // A packet has brought an object for an entry that is bound. Returns what the entry now stands for.
   Value adopt(Entry entry, Value object);
@@ -49,6 +58,7 @@ class Mentions {
 
   Tables& tables_;
   Positions& positions_;
+  absl::flat_hash_map<Address, Entry> twins_;
 };
 
 }  // namespace lazuli::graph

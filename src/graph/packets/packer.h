@@ -67,7 +67,8 @@ struct Plan {
     return number < sure_extras ? total_bytes : spare_bytes;
   }
   [[nodiscard]] bool skips(const Directory& directory, Entry extra) const {
-    return extra == kNoEntry || (!resends && !is_in_step && directory.is_reader(extra, reader));
+    return extra == kNoEntry || directory.is_hidden_from(extra, reader) ||
+           (!resends && !is_in_step && directory.is_reader(extra, reader));
   }
 };
 

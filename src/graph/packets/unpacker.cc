@@ -41,6 +41,7 @@ void Unpacker::unpack(ByteReader& in, PeerId sender, Value route) {
   lazy_arrays_.clear();
   recipes_.clear();
   branches_.clear();
+  mentions_.start_packet();
   yield_ = {.frontier = {.order = read_order(in)}};
   // What comes in bulk would be promoted anyway, since an old placeholder leads to it.
   reader_.start(sender, packet_bytes_ >= kLargePacketBytes);
@@ -51,8 +52,8 @@ void Unpacker::unpack(ByteReader& in, PeerId sender, Value route) {
   yield_.frontier.bytes = packet_bytes_ - in.rest().size();
   while (in.byte() != 0) read_extra();
   read_names();
-  for (const auto& [array, address, image] : lazy_arrays_)
-    tables_.arrays.receive(array, address, image, sender);
+  for (const auto& [array, address, entry, image] : lazy_arrays_)
+    tables_.arrays.receive(array, address, entry, image, sender);
   for (const auto& [thunk, address] : recipes_) tables_.trees.receive(thunk, address, sender);
   for (const auto& [name, stand_in] : branches_) tables_.branches.take(name, stand_in);
   // So many whole regions are likely to be the shards of all the sparks.
@@ -259,7 +260,7 @@ Value Unpacker::read_region(Place place) {
 }
 
 Value Unpacker::seen(Address address) {
-  const Entry entry = address.is_valid() ? tables_.directory.look_up(address) : kNoEntry;
+  const Entry entry = address.is_valid() ? mentions_.look_up(address) : kNoEntry;
   if (entry == kNoEntry) malformed("a reference to nothing");
   return tables_.directory.value(entry);
 }
@@ -285,7 +286,10 @@ Value Unpacker::add_named(Value object, Place place) {
   const uint32_t position = push_pointers(object, place);
   const Address address = reader_.take_address();
   // A path cannot lead through a thunk. The lender has its free variables in the recipe.
-  if (!object.is_evaluated()) positions_.set_route(position, {});
+  if (!object.is_evaluated()) {
+    positions_.set_route(position, {});
+    mentions_.make_way_for_loan(address);
+  }
   const Entry entry = adopt_named(address, object, place, position);
   const Value value = directory.value(entry);
   if (object.is_evaluated()) {
@@ -300,8 +304,8 @@ Value Unpacker::add_named(Value object, Place place) {
 }
 
 Entry Unpacker::adopt_named(Address address, Value object, Place place, uint32_t position) {
-  const Entry entry = tables_.directory.look_up(address);
-  if (entry == kNoEntry) return tables_.directory.bind(address, object);
+  const Entry entry = mentions_.look_up(address);
+  if (entry == kNoEntry) return mentions_.bind(address, object);
   mentions_.route_below(entry, object, place, position);
   mentions_.adopt(entry, object);
   return entry;
@@ -310,7 +314,8 @@ Entry Unpacker::adopt_named(Address address, Value object, Place place, uint32_t
 Value Unpacker::add_recipe(Value thunk, Place place) {
   const Address address = reader_.take_address();
   // It makes its own value, so it cannot need whatever stands for that.
-  if (const Entry entry = tables_.directory.find(address); entry != kNoEntry)
+  if (const Entry entry = tables_.directory.find(address);
+      entry != kNoEntry && !tables_.directory.is_doomed(entry))
     tables_.directory.clear(entry, Flag::Spent);
   const Value value = add_copy(thunk, address, place);
   if (value == thunk) recipes_.emplace_back(thunk, address);
@@ -350,8 +355,8 @@ Value Unpacker::add_lazy_array(Place place) {
   const uint32_t position = positions_.add(array.header(), place.parent, place.field);
   for (const auto& [begin, end] : image.gaps) walk_.push(array, begin, end, 2 * uint64_t{position});
   const Address address = reader_.take_address();
-  lazy_arrays_.push_back({array, address, std::move(image)});
   const Entry entry = adopt_named(address, array, place, position);
+  lazy_arrays_.push_back({array, address, entry, std::move(image)});
   tables_.directory.add_reader(entry, sender_);
   return tables_.directory.value(entry);
 }

@@ -74,7 +74,7 @@ class Unpacker {
   Positions positions_;
   Mentions mentions_{tables_, positions_};
   std::vector<Value> roots_;
-  std::vector<std::tuple<Value, Address, LazyArrays::Image>> lazy_arrays_;
+  std::vector<std::tuple<Value, Address, Entry, LazyArrays::Image>> lazy_arrays_;
   std::vector<std::pair<Value, Address>> recipes_;
   std::vector<std::pair<Branches::Name, Value>> branches_;
   Yield yield_;

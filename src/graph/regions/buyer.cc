@@ -128,7 +128,8 @@ Value Buyer::placeholder_for_exit(const Reference& reference) {
   const Region& region = reference.region();
   const Address address = Regions::address_of_exit(region, reference.piece);
   const Entry entry = tables_.directory.find(address);
-  if (const Placeholder* known = tables_.placeholder_at(entry); known != nullptr && !known->is_let_go)
+  if (const Placeholder* known = tables_.placeholder_at(entry);
+      known != nullptr && !known->is_let_go && !tables_.directory.is_doomed(entry))
     return known->remote;
   const size_t bytes =
       std::clamp<size_t>(region.is_known() ? region.manifest().bytes : 0, kFirstPacketBytes, kMaxPacketBytes);
@@ -139,7 +140,7 @@ Value Buyer::placeholder_for_exit(const Reference& reference) {
       tables_.placeholders.make({.address = address, .source = region.home(), .is_lazy = true, .wish = wish},
                                 tables_.regions.route_of(reference));
   tables_.placeholders.take_hold(record, region.home(), true);
-  tables_.directory.bind(address, record.remote);
+  if (!tables_.directory.is_doomed(entry)) tables_.directory.bind(address, record.remote);
   exits_.push_back({Placeholders::id(record), {tables_.heap, reference.card}});
   return record.remote;
 }

@@ -6,12 +6,17 @@ namespace lazuli::graph {
 namespace {
 
 // A hold that is any good is kept, since the sender's may lead back to this node. But one on the home cannot,
-// and it frees the region that has kept this one so far.
+// and it frees the region that has kept this one so far. Nor can any, if no node holds the region here.
 void take_hold(Tables& tables, Region& region, PeerId sender) {
   const Address address = region.label.address;
-  const bool is_better = sender == region.home() && Card::is(follow(region.card.pointer(Card::kKeeper)));
+  const Entry card = tables.directory.find(address);
+  const bool is_passed_on = card != kNoEntry && tables.directory.has(card, Flag::Pinned);
+  const bool is_better = sender == region.home()
+                             ? region.has_doomed_hold || Card::is(follow(region.card.pointer(Card::kKeeper)))
+                             : region.has_doomed_hold && !is_passed_on;
   if (region.is_cut_off || (tables.regions.is_held(region) && !is_better))
     return tables.placeholders.release(sender, address);
+  region.has_doomed_hold = false;
   Placeholder& keeper = tables.placeholders.make({.address = address, .source = sender}, {});
   tables.placeholders.take_hold(keeper, sender, false);
   tables.heap.write(region.card.pointer(Card::kKeeper), keeper.remote);
@@ -55,7 +60,7 @@ Value take_mention(Tables& tables, const RegionMention& mention, PeerId sender, 
   if (mention.is_held) take_hold(tables, region, sender);
   if (const Value object = region.object(mention.piece); !object.is_immediate()) return object;
   if (const Entry entry = tables.directory.find(mention.name);
-      entry != kNoEntry && tables.directory.value(entry).is_evaluated())
+      entry != kNoEntry && !tables.directory.is_doomed(entry) && tables.directory.value(entry).is_evaluated())
     return tables.directory.value(entry);
   const Reference reference{.card = region.card,
                             .piece = mention.piece,

@@ -173,6 +173,8 @@ class Region {
   std::mutex decoding_root;       // If that is long. Its holder passes no safe point.
   bool may_have_columns = false;  // Known at its home from the start.
   bool is_headless = false;       // Likewise: a packet does not copy its top. See Note [Heads].
+  bool has_doomed_hold = false;   // See Note [Doomed garbage].
+
   // These four are for its home. See Note [Outboxes].
   bool is_outbox = false;
   bool is_unasked = false;           // It was sealed before anybody asked, and nobody has since.

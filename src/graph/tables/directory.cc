@@ -52,6 +52,12 @@ uint32_t Directory::add_page(Address address) {
   return numbers_[key(address)] = number;
 }
 
+void Directory::clear_all(Flag flag) {
+  for (const std::unique_ptr<Page>& page : pages_) {
+    if (page) page->mask(flag) = 0;
+  }
+}
+
 size_t Directory::end_visits() {
   size_t count = 0;
   for (const uint32_t number : visited_pages_)

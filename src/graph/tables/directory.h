@@ -43,6 +43,7 @@ enum class Flag : uint8_t {
   Joint,     // Made for a joint, and not for a thunk that has become one. See Note [Joints].
   Partial,   // A result that was written back in part.
   Private,   // Mentioned once, in what is probably one reader's alone.
+  Doomed,    // A census may be about to drop the holds that it leads to. See Note [Doomed garbage].
   Visited,   // In the packet being made.
   Count,
 };
@@ -109,6 +110,7 @@ class Directory {
   [[nodiscard]] bool has(Entry entry, Flag flag) const { return (page(entry).mask(flag) & bit(entry)) != 0; }
   void set(Entry entry, Flag flag) { page(entry).mask(flag) |= bit(entry); }
   void assign(Entry entry, Flag flag, bool is_set) { is_set ? set(entry, flag) : clear(entry, flag); }
+  void clear_all(Flag flag);
   void clear(Entry entry, Flag flag) { page(entry).mask(flag) &= ~bit(entry); }
   // Returns whether the entry had been visited since the last call of end_visits.
   bool visit(Entry entry) {
@@ -140,6 +142,10 @@ class Directory {
   // An entry is pinned while any peer holds it. Returns false if this one did already.
   bool hold(Entry entry, PeerId peer);
   [[nodiscard]] bool is_held_by(Entry entry, PeerId peer) const;
+  [[nodiscard]] bool is_doomed(Entry entry) const { return entry != kNoEntry && has(entry, Flag::Doomed); }
+  [[nodiscard]] bool is_hidden_from(Entry entry, PeerId peer) const {
+    return is_doomed(entry) && !is_held_by(entry, peer);
+  }
   template <typename Visit>
   void for_each_holder(Entry entry, const Visit& visit) const {
     for (const Reader& reader : page(entry).readers) {

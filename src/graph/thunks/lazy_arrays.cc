@@ -286,9 +286,8 @@ std::optional<LazyArrays::Image> LazyArrays::send(Entry entry, PeerId reader) {
   return image;
 }
 
-void LazyArrays::receive(Value array, Address address, const Image& image, PeerId sender) {
-  const Entry entry = tables_.directory.find(address);
-  const bool is_new = entry != kNoEntry && tables_.directory.value(entry) == array;
+void LazyArrays::receive(Value array, Address address, Entry entry, const Image& image, PeerId sender) {
+  const bool is_new = tables_.directory.value(entry) == array;
   tables_.thunks.keep({array, address, sender}, is_new);
   if (!is_new) return;
   ByteReader in(image.bytes);

@@ -50,9 +50,9 @@ class LazyArrays {
   bool is_ready(Value object);
   // Gives nothing if it is no array of thunks that the reader may copy. The bytes last until the next call.
   std::optional<Image> send(Entry entry, PeerId reader);
-  // Fills the new `array`, once its packet has been read. It is dropped unless it is what `address` stands
+  // Fills the new `array`, once its packet has been read. It is dropped unless it is what `entry` stands
   // for. Throws Error, and leaves the remaining elements alone.
-  void receive(Value array, Address address, const Image& image, PeerId sender);
+  void receive(Value array, Address address, Entry entry, const Image& image, PeerId sender);
 
  private:
   // Probes some elements of a large array for a thunk that passes the test.

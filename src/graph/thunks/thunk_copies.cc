@@ -68,15 +68,15 @@ std::optional<Value> ThunkCopies::send(Entry entry, Value thunk, Header header, 
   return copy;
 }
 
-void ThunkCopies::on_received(Entry entry, Value thunk, bool is_new, PeerId sender) {
+void ThunkCopies::on_received(Entry entry, const Copy& copy, bool is_new) {
   Directory& directory = tables_.directory;
-  const Copy copy{thunk, directory.address(entry), sender};
+  const Value thunk = copy.value;
   keep(copy, is_new);
   if (!is_new) return;
   if (tables_.costs.vouch(tables_.code.of(thunk.header()).number)) tables_.sampler.renew_credit();
   directory.set(entry, Flag::Repeated);
   directory.set(entry, Flag::Shared);
-  directory.add_reader(entry, sender);
+  directory.add_reader(entry, copy.holder);
   share(thunk, thunk.header(), copy.address);
 }
 

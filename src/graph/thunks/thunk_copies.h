@@ -41,7 +41,7 @@ class ThunkCopies {
   // Gives a thunk to pack, which no evaluator can enter; or nothing if one has entered this.
   std::optional<Value> send(Entry entry, Value thunk, Header header, PeerId reader);
   // `is_new` unless this node had something under the address already.
-  void on_received(Entry entry, Value thunk, bool is_new, PeerId sender);
+  void on_received(Entry entry, const Copy& copy, bool is_new);
   // Also for copies that have no address of their own: holds what they are part of.
   void keep(const Copy& copy, bool is_new);
 

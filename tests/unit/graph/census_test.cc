@@ -1,5 +1,4 @@
 #include "heaps.h"
-#include "simulation/known_bug.h"
 
 namespace lazuli::graph {
 namespace {
@@ -189,8 +188,13 @@ TEST_F(Revival, ACopyThatIsNamedBeforeTheLastWaveKeepsItsHolds) {
 }
 
 TEST_F(Revival, SoDoesOneThatIsNamedDuringIt) {
-  begin_census(hops_of_census() - kLastWaveHops);
-  KNOWN_BUG(EXPECT_TRUE(is_cell_whole()), "is_cell_whole");
+  const int all = hops_of_census();
+  for (int hops = all - kLastWaveHops; hops <= all; ++hops) {
+    const uint64_t dropped = holds_dropped();
+    begin_census(hops);
+    EXPECT_TRUE(is_cell_whole()) << hops;
+    EXPECT_GT(holds_dropped(), dropped) << hops;
+  }
 }
 
 // Seed 41020257.

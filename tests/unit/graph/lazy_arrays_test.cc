@@ -31,7 +31,7 @@ TEST(LazyArrays, CellsKeepTheirNumbersWhetherTheseRiseOrLieBehindSharedLinks) {
   const Value copy = reader.heap.allocate(Header::make(Kind::Array, kLength));
   const Address address{reader.links.id_of(Heaps::peer(0)), 1};
   reader.directory.bind(address, copy);
-  reader.arrays.receive(copy, address, image, address.origin);
+  reader.arrays.receive(copy, address, reader.directory.find(address), image, address.origin);
   for (int64_t i = 0; i < kLength; ++i) {
     const Value cell = copy.pointer(i);
     ASSERT_EQ(cell.pointer(0).payload(), 7 * (i / kRow));
