@@ -14,10 +14,12 @@ constexpr Duration kMostExcess = 50ms;
 // Its peers and its node must not take it for dead.
 constexpr Duration kLongestSuspension = 1s;
 
+Duration part_of(Duration time, double part) { return std::chrono::duration_cast<Duration>(time * part); }
+
 }  // namespace
 
-void CoreShares::Turns::add(Duration lost, int64_t own_parts, int64_t parts) {
-  const Duration to_own = lost * own_parts / parts;
+void CoreShares::Turns::add(Duration lost, double own_part) {
+  const Duration to_own = part_of(lost, own_part);
   of_own_user += to_own;
   of_other_users += lost - to_own;
 }
@@ -76,6 +78,10 @@ Time CoreShares::step(Time now) {
       post.wanted = wanted_by(post);
       next_release_ = std::min(next_release_, post.suspended_until.value_or(kNever));
     }
+    if (bills_all && now >= next_overruns_) {
+      next_overruns_ = now + kBillingInterval;
+      note_overruns();
+    }
     allot();
     publish();
     // A worker changes its claim, and then looks at the range. So one of the two sees the other.
@@ -91,12 +97,17 @@ void CoreShares::bill(Key job, Post& post) {
   shares_.charge(job, used / holders_.size());
   post.idle -= used;
   post.excess += used;
+  post.use.used += used;
 }
 
 void CoreShares::note_grant(Post& post, Duration time) const {
   // After a longer time, the node itself was held up.
   if (is_contended_) post.idle += std::min(time, 2 * kContendedInterval) * post.allotted;
-  post.excess -= std::min<Duration>(time, 1h) * (post.cores + 1);
+  time = std::min<Duration>(time, 1h);
+  post.excess -= time * (post.cores + 1);
+  post.use.permitted += time * post.cores;
+  post.use.allotted += time * post.allotted;
+  if (post.wanted > 0) post.use.running += time * post.allotted / post.wanted;
 }
 
 void CoreShares::enforce_grant(Key job, Post& post, Time now) {
@@ -113,31 +124,50 @@ void CoreShares::enforce_grant(Key job, Post& post, Time now) {
   } else if (!post.suspended_until && post.excess > kMostExcess * cores) {
     post.suspended_until =
         now + std::min(std::exchange(post.excess, {}) * (rivals + 1) / cores, kLongestSuspension);
-    post.rivals = post.own_rivals = 0;
-    for (const auto& [key, other] : posts_) {
-      if (key == job || !other.is_active) continue;
-      ++post.rivals;
-      if (other.user == post.user) ++post.own_rivals;
-    }
+    const auto own_rivals = std::ranges::count_if(posts_, [&](const auto& other) {
+      return other.first != job && other.second.is_active && other.second.user == post.user;
+    });
+    post.own_rivals_part = static_cast<double>(own_rivals) / rivals;
     post.worker->set_suspended(true);
   }
 }
 
 void CoreShares::note_turns(Duration time) {
   if (!is_contended_ && next_release_ == kNever) return;
-  int64_t allotted = 0;
-  std::map<std::string_view, int64_t> by_user;
+  double allotted = 0;
+  std::map<std::string_view, double> by_user;
   for (const auto& [job, post] : posts_) {
     allotted += post.allotted;
     by_user[post.user] += post.allotted;
   }
   for (auto& [job, post] : posts_) {
     if (post.suspended_until) {
-      post.turns.add(time, post.own_rivals, post.rivals);
+      post.turns.add(time, post.own_rivals_part);
     } else if (post.wanted > post.allotted) {
-      post.turns.add(time * (post.wanted - post.allotted) / post.wanted, by_user[post.user] - post.allotted,
-                     allotted - post.allotted);
+      post.turns.add(time * (post.wanted - post.allotted) / post.wanted,
+                     (by_user[post.user] - post.allotted) / (allotted - post.allotted));
     }
+  }
+}
+
+// Long operations run on when their job's turn is over, and so take cores that others have been granted.
+void CoreShares::note_overruns() {
+  const auto overrun_of = [](const Use& use) { return std::max(use.used - use.permitted, Duration{}); };
+  const auto shortfall_of = [](const Use& use) { return std::max(use.allotted - use.used, Duration{}); };
+  Duration overruns{};
+  Duration shortfalls{};
+  std::map<std::string_view, Duration> by_user;
+  for (const auto& [job, post] : posts_) {
+    overruns += overrun_of(post.use);
+    shortfalls += shortfall_of(post.use);
+    by_user[post.user] += overrun_of(post.use);
+  }
+  for (auto& [job, post] : posts_) {
+    const Use use = std::exchange(post.use, {});
+    if (overruns == Duration{} || shortfall_of(use) == Duration{}) continue;
+    const double taken = seconds(shortfall_of(use)) * std::min(1.0, seconds(overruns) / seconds(shortfalls));
+    post.turns.add(part_of(use.running, taken / seconds(use.allotted)),
+                   seconds(by_user[post.user]) / seconds(overruns));
   }
 }
 

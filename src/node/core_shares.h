@@ -29,7 +29,7 @@ class CoreShares {
 
   // For how long other jobs ran while one had work, as a mean over the cores that it wanted.
   struct Turns {
-    void add(Duration lost, int64_t own_parts, int64_t parts);
+    void add(Duration lost, double own_part);
 
     Duration of_own_user{};
     Duration of_other_users{};
@@ -49,6 +49,15 @@ class CoreShares {
   Time step(Time now);
 
  private:
+  // Since the last note_overruns().
+  struct Use {
+    // These three are summed over cores.
+    Duration permitted{};
+    Duration allotted{};
+    Duration used{};
+    Duration running{};  // The time that has not counted as lost.
+  };
+
   struct Post {
     std::string user;
     WorkerLink* worker = nullptr;
@@ -56,10 +65,8 @@ class CoreShares {
     Duration idle{};    // What it has held and not used, and not yet paid for.
     Duration excess{};  // What it has lately used beyond its grant.
     std::optional<Time> suspended_until;
-    // The jobs for whose sake it was suspended, and those of them that are its user's.
-    uint32_t rivals = 0;
-    uint32_t own_rivals = 0;
-    bool is_active = false;  // It counts in active_.
+    double own_rivals_part = 0;  // Its user's, of the jobs for whose sake it was suspended.
+    bool is_active = false;      // It counts in active_.
     uint32_t wanted = 0;
     uint32_t allotted = 0;
     // As in worker::Grant, which the worker may overwrite.
@@ -67,12 +74,14 @@ class CoreShares {
     uint32_t least_wanted = 0;
     uint32_t most_wanted = 0;
     Turns turns;
+    Use use;
   };
 
   [[nodiscard]] uint32_t wanted_by(const Post& post) const;
   [[nodiscard]] bool has_news() const;
   void bill(Key job, Post& post);
   void note_turns(Duration time);
+  void note_overruns();
   void note_grant(Post& post, Duration time) const;
   void enforce_grant(Key job, Post& post, Time now);
   void allot();
@@ -86,6 +95,7 @@ class CoreShares {
   bool has_changed_ = false;
   Time last_step_;
   Time next_full_bill_;
+  Time next_overruns_;
   Time next_release_ = kNever;  // Of a suspended worker.
   uint32_t active_ = 0;         // How many jobs want cores.
 };

@@ -175,6 +175,20 @@ TEST_F(Shares, ASuspensionIsTimeLostToTheJobsThatItIsFor) {
   EXPECT_NEAR(seconds(turns.of_other_users), 0.25 * suspended, 0.01);
 }
 
+TEST_F(Shares, CoresThatAJobIsGrantedButAnotherTakesAreTimeLost) {
+  FakeWorker& job = add("ada", 4);
+  FakeWorker& other = add("ada", 4);
+  job.claim = 4;
+  job.width = 2;
+  run_for(10s);
+  EXPECT_EQ(shares_.take_turns(1).of_own_user, 0s);
+  other.lawless = 1;
+  run_for(10s);
+  const CoreShares::Turns turns = shares_.take_turns(1);
+  EXPECT_NEAR(seconds(turns.of_own_user), 2.5, 0.1);
+  EXPECT_EQ(turns.of_other_users, 0s);
+}
+
 TEST_F(Shares, AJobThatSleepsOnItsCoresPaysForThem) {
   add("ada", kCores).sleeps = true;
   const FakeWorker& other = add("bob", kCores);
