@@ -18,4 +18,14 @@
 
 The two with memo tables take 8 and 9% longer, presumably for SHA-256. No other median is above its old range.
 
+The same was done later with cd8af6dc, for three of the searches:
+
+| Program | Seconds of each run, 80d3484f | cd8af6dc |
+| --- | --- | --- |
+| `chartparse` | 8.5, 20.5, 8.2 | 16.8, 20.3, 16.1 |
+| `kalah` | 3.63, 2.49, 3.04 | 2.46, 2.59, 2.51 |
+| `ones` | 3.32, 3.48, 3.24 | 3.46, 3.51, 3.42 |
+
+So `chartparse` takes twice as long. The likely cause is 7c99c14a, which keeps an expensive cell of a shared table from finishing twice.
+
 These jobs are short, fit in memory and meet no fault. One node, snapshots, spilling and the store were not timed.

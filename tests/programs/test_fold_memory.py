@@ -56,6 +56,12 @@ VECTORS = "import Control.Monad.ST\nimport Data.Word\nimport qualified Data.Vect
     ("U.head (U.dropWhile (< 9) (U.iterateN n (+ 2) (0 :: Int)))", "10"),
     ("U.sum (U.zipWith (-) (U.enumFromN 2 n) (U.enumFromN 1 n)) == n", "True"),
     ("U.and (U.zipWith3 (\\a b c -> a + b == c) (U.replicate n 1) (U.enumFromN 0 n) (U.enumFromTo 1 n))", "True"),
+    ("U.head (U.tail (U.enumFromN (0 :: Int) n))", "1"),
+    ("U.head (U.cons 1 (U.enumFromN (0 :: Int) n))", "1"),
+    ("U.head ((U.singleton 1 U.++) (U.enumFromN (0 :: Int) n))", "1"),
+    ("n - U.last (U.init (U.enumFromN 1 n))", "1"),
+    ("U.sum (U.snoc (U.tail (U.replicate n 1)) 3) - n", "2"),
+    ("U.length (U.filter odd (U.generate n id U.++ U.enumFromN 0 n U.++ U.replicate n 2)) - n", "0"),
     ("let v = U.filter (< 3) (U.enumFromN (0 :: Int) n) in (v, v)", "([0,1,2],[0,1,2])"),
     ("let v = U.uniq (U.generate n signum) in (v, v)", "([0,1],[0,1])"),
 ])

@@ -21,39 +21,46 @@ import Control.DeepSeq (NFData, deepseq)
 import Control.Exception (evaluate)
 import Control.Monad.Fix (MonadFix (..))
 import Control.Parallel
-import Lazuli.Prim (lazy, spark, sparkHere, sparkedList)
+import Lazuli.Prim (Box (..), lazy, spark, sparkHere, sparkedList)
 
 infixr 9 `dot`
 infixl 0 `using`, `usingIO`
 
--- | Evaluating one of these takes its steps, and leaves its result unevaluated.
-data Eval a = Done a
+-- | As in GHC, evaluating one of these takes none of its steps. A call takes them, and leaves the result unevaluated.
+newtype Eval a = Eval (() -> Box a)
 
 type Strategy a = a -> Eval a
 
+steps :: Eval a -> () -> Box a
+{-# INLINE steps #-}
+steps (Eval run) = run
+
 instance Functor Eval where
   {-# INLINE fmap #-}
-  fmap f (Done x) = Done (f x)
+  fmap f m = Eval (\go -> case steps m go of Box x -> Box (f x))
 
 instance Applicative Eval where
+  {-# INLINE pure #-}
   {-# INLINE (<*>) #-}
-  pure = Done
+  {-# INLINE (*>) #-}
+  pure x = Eval (\_ -> Box x)
   mf <*> m = mf >>= \f -> fmap f m
+  first *> second = first >>= \_ -> second
 
 instance Monad Eval where
   {-# INLINE (>>=) #-}
-  Done x >>= f = lazy (f x)
+  m >>= f = Eval (\go -> case steps m go of Box x -> lazy (steps (f x) go))
 
 instance MonadFix Eval where
-  mfix f = let steps = f (runEval steps) in steps
+  mfix f = Eval (\go -> let result = steps (f (case result of Box x -> x)) go in result)
 
 runEval :: Eval a -> a
 {-# INLINE runEval #-}
-runEval (Done x) = x
+runEval m = case steps m () of Box x -> x
 
 parEval :: Eval a -> Eval a
 {-# INLINE parEval #-}
-parEval steps = rpar (runEval steps)
+parEval m = rpar (runEval m)
 
 using :: a -> Strategy a -> a
 {-# INLINE using #-}
@@ -64,7 +71,7 @@ withStrategy :: Strategy a -> a -> a
 withStrategy strategy x = x `using` strategy
 
 runEvalIO :: Eval a -> IO a
-runEvalIO steps = evaluate steps >>= \(Done x) -> pure x
+runEvalIO m = evaluate (steps m ()) >>= \(Box x) -> pure x
 
 usingIO :: a -> Strategy a -> IO a
 usingIO x strategy = runEvalIO (strategy x)
@@ -78,18 +85,18 @@ dot second first x = second (x `using` first)
 r0, rseq, rpar :: Strategy a
 {-# INLINE rseq #-}
 {-# INLINE rpar #-}
-r0 = Done
-rseq !x = Done x
-rpar x = spark x `seq` Done x
+r0 = pure
+rseq x = Eval (\_ -> x `seq` Box x)
+rpar x = Eval (\_ -> spark x `seq` Box x)
 
 rdeepseq :: NFData a => Strategy a
 {-# INLINE rdeepseq #-}
-rdeepseq x = x `deepseq` Done x
+rdeepseq x = Eval (\_ -> x `deepseq` Box x)
 
 type SeqStrategy a = a -> ()
 
 evalSeq :: SeqStrategy a -> Strategy a
-evalSeq strategy x = strategy x `pseq` Done x
+evalSeq strategy x = strategy x `pseq` pure x
 
 rparWith :: Strategy a -> Strategy a
 {-# INLINE rparWith #-}
@@ -97,7 +104,7 @@ rparWith strategy x = parEval (strategy x)
 
 evalTraversable, parTraversable :: Traversable t => Strategy a -> Strategy (t a)
 evalTraversable strategy xs = traverse strategy xs
-parTraversable strategy xs = let ys = fmap (`using` strategy) xs in sparkAll (foldr (:) [] ys) `seq` Done ys
+parTraversable strategy xs = Eval (\_ -> let ys = fmap (`using` strategy) xs in sparkAll (foldr (:) [] ys) `seq` Box ys)
 
 -- | A loop, so that all the sparks are made at one depth of the stack, from which the scheduler reads their order.
 sparkAll :: [a] -> ()
@@ -113,22 +120,22 @@ sparkFrom !count (x : xs) = spark x `seq` sparkFrom (count + 1) xs
 evalList, parList :: Strategy a -> Strategy [a]
 {-# INLINE evalList #-}
 {-# INLINE parList #-}
-evalList strategy list = go [] list
+evalList strategy list = Eval (\_ -> go [] list)
   where
-    go done [] = Done (reverse done)
-    go done (x : xs) = case strategy x of Done y -> go (y : done) xs
-parList strategy xs = let ys = map (`using` strategy) xs in sparkAll ys `seq` Done ys
+    go done [] = Box (reverse done)
+    go done (x : xs) = case steps (strategy x) () of Box y -> go (y : done) xs
+parList strategy xs = Eval (\_ -> let ys = map (`using` strategy) xs in sparkAll ys `seq` Box ys)
 
 parListChunk :: Int -> Strategy a -> Strategy [a]
 {-# INLINE parListChunk #-}
-parListChunk n strategy xs = mapInChunks n strategy id xs
+parListChunk n strategy xs = Eval (\_ -> mapInChunks n strategy id xs)
 
 -- | Applies the function inside each chunk's spark. src/core/defer_items.cc moves the making of the items into it.
-mapInChunks :: Int -> Strategy b -> (a -> b) -> [a] -> Eval [b]
+mapInChunks :: Int -> Strategy b -> (a -> b) -> [a] -> Box [b]
 {-# NOINLINE mapInChunks #-}
 mapInChunks n strategy f xs
-  | n <= 1 = parList strategy (map f xs)
-  | otherwise = concat <$> parList (evalList strategy) (map (map f) (chunksOf n xs))
+  | n <= 1 = steps (parList strategy (map f xs)) ()
+  | otherwise = steps (concat <$> parList (evalList strategy) (map (map f) (chunksOf n xs))) ()
 
 -- | Each chunk is a whole list of its own, so a spark does not drag the later ones to another node.
 chunksOf :: Int -> [a] -> [[a]]
@@ -146,8 +153,8 @@ parMap strategy f xs = map f xs `using` parList strategy
 -- | Keeps a number of elements ahead of the consumer evaluated, or sparked.
 evalBuffer, parBuffer :: Int -> Strategy a -> Strategy [a]
 {-# INLINE parBuffer #-}
-evalBuffer n strategy xs = Done (buffered pseq n (map (`using` strategy) xs))
-parBuffer n strategy xs = Done (sparkAhead n (map (`using` strategy) xs))
+evalBuffer n strategy xs = pure (buffered pseq n (map (`using` strategy) xs))
+parBuffer n strategy xs = pure (sparkAhead n (map (`using` strategy) xs))
 
 -- | A long buffer is sparked in stages, each an eighth of it. Its length was chosen for a few cores, so it may leave
 -- a cluster idle. Then the scheduler runs a scout, which is speculative and goes up to 16 buffers further.

@@ -95,10 +95,23 @@ init, tail, unsafeInit, unsafeTail :: (Located, Vector v a) => v a -> v a
 {-# INLINE tail #-}
 {-# INLINE unsafeInit #-}
 {-# INLINE unsafeTail #-}
-init v = slice 0 (sizeOf v - 1) v
-tail v = slice 1 (sizeOf v - 1) v
+init v = butOne 0 (\earlier _ -> earlier) v
+tail v = butOne 1 (\_ later -> later) v
 unsafeInit v = init v
 unsafeTail v = tail v
+
+-- | All items but one, from a position on. The function picks that of two neighbours which is sure to be kept.
+butOne :: (Located, Vector v a) => Int -> (a -> a -> a) -> v a -> v a
+{-# INLINE butOne #-}
+butOne from pick v = readingUnmade (\stored -> slice from (sizeOf stored - 1) stored) v $ \shape xs ->
+  let part = case shape of
+        Indexed size find -> Indexed (checkSlice from (size - 1) size (size - 1)) (\at -> find (from + at))
+        About size -> About (max 0 (size - 1))
+      {-# INLINE step #-}
+      step more x next = oneShot $ \ !isFirst -> oneShot $ \before ->
+        if isFirst then next False x else more (pick before x) (next False x)
+      finish end !isFirst _ = if isFirst then badSlice site from (-1) 0 else end
+   in shaped part (build (\more end -> foldr (step more) (finish end) xs True undefined))
 
 take, drop, unsafeTake, unsafeDrop :: Vector v a => Int -> v a -> v a
 {-# INLINE take #-}
@@ -194,17 +207,27 @@ enumFromThenTo :: (Vector v a, Enum a) => a -> a -> a -> v a
 enumFromThenTo from next to = fromList [from, next .. to]
 
 cons :: Vector v a => a -> v a -> v a
-cons x v = let !start = blank (sizeOf v + 1); !headed = put start 0 x in vectorOf 0 (sizeOf v + 1) $! place 1 v headed
+{-# INLINE cons #-}
+cons x v = readingUnmade (\stored -> consStored x stored) v (\shape xs -> joined (lone x) [x] shape xs)
 
-snoc :: Vector v a => v a -> a -> v a
-snoc v x = case sliceOf v of
+consStored :: Vector v a => a -> v a -> v a
+consStored x v =
+  let !start = blank (sizeOf v + 1); !headed = put start 0 x in vectorOf 0 (sizeOf v + 1) $! place 1 v headed
+
+snoc, snocStored :: Vector v a => v a -> a -> v a
+{-# INLINE snoc #-}
+snoc v x = readingUnmade (\stored -> snocStored stored x) v (\shape xs -> joined shape xs (lone x) [x])
+snocStored v x = case sliceOf v of
   Slice offset size store ->
     let !longer = resized (size + 1) offset size store in vectorOf 0 (size + 1) $! put longer size x
 
+lone :: a -> Shape a
+{-# INLINE lone #-}
+lone x = Indexed 1 (\_ -> Box x)
+
 (++) :: Vector v a => v a -> v a -> v a
-a ++ b =
-  let !size = sizeOf a + sizeOf b; !start = blank size; !front = place 0 a start
-   in vectorOf 0 size $! place (sizeOf a) b front
+{-# INLINE (++) #-}
+a ++ b = reading a (\front xs -> reading b (\back ys -> joined front xs back ys))
 
 concat :: Vector v a => [v a] -> v a
 concat vs = let !start = blank (List.sum (map sizeOf vs)) in go 0 vs start

@@ -127,12 +127,28 @@ guess (About size) = size
 upTo :: Int -> Int
 upTo most = if most <= 1048576 then most else upTo (most - quot most 2)
 
+-- | As 'making', but the list is used only if the shape has no index.
+shaped :: Vector v a => Shape a -> [a] -> v a
+{-# INLINE shaped #-}
+shaped shape xs = making shape $ case shape of
+  Indexed size find -> itemsBetween 0 size find
+  About _ -> xs
+
+joined :: Vector v a => Shape a -> [a] -> Shape a -> [a] -> v a
+{-# INLINE joined #-}
+joined front xs back ys = shaped both (build (\more end -> foldr more (foldr more end ys) xs))
+  where
+    both = case (front, back) of
+      (Indexed size first, Indexed _ second) -> Indexed total (\at -> if at < size then first at else second (at - size))
+      _ -> About total
+    -- A vector that is never made may have any length, so the sum could overflow.
+    total = let n = guess front + guess back in if n < 0 then errorWithoutStackTrace "a vector is too long" else n
+
 -- | Leaves out so many items, and keeps at most so many of the rest. Neither number is negative.
 partOf :: Vector v a => Int -> Int -> Shape a -> [a] -> v a
 {-# INLINE partOf #-}
-partOf from most shape xs = making part $ case part of
-  Indexed size find -> itemsBetween 0 size find
-  About _ -> take most (build (\more end -> foldr (skipping more) (\ !_ -> end) xs from))
+partOf from most shape xs =
+  shaped part (take most (build (\more end -> foldr (skipping more) (\ !_ -> end) xs from)))
   where
     part = case shape of
       Indexed size find -> Indexed (clamp most (size - from)) (\at -> find (from + at))
