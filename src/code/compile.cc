@@ -17,6 +17,7 @@
 #include "base/file.h"
 #include "base/memory.h"
 #include "base/processor_time.h"
+#include "code/block.h"
 
 namespace lazuli::code {
 
@@ -24,14 +25,21 @@ namespace {
 
 using Status = CompileResult::Status;
 
-constexpr uint64_t kProtocolVersion = 2;
+constexpr uint64_t kProtocolVersion = 3;
 constexpr int kCheckIntervalMilliseconds = 20;
 // After a longer one between checks, this process was paused.
 constexpr Duration kLongestGap = 1s;
 constexpr Duration kLongestStall = 60s;
 
+void write_version(ByteWriter& out) {
+  out.varint(kProtocolVersion);
+  out.varint(kBlockVersion);
+  out.sized(LAZULI_VERSION);
+}
+
 void check_version(ByteReader& in) {
-  if (in.varint() != kProtocolVersion) throw Error("lazuli-compile is from another version of Lazuli");
+  if (in.varint() != kProtocolVersion || in.varint() != kBlockVersion || in.sized() != LAZULI_VERSION)
+    throw Error("lazuli-compile is from another version of Lazuli");
 }
 
 void write_source(ByteWriter& out, const SourceFile& source) {
@@ -111,9 +119,8 @@ class Child {
 
 CompileResult ended_by(int signal) {
   if (signal == SIGSEGV || signal == SIGABRT || signal == SIGILL || signal == SIGBUS || signal == SIGFPE) {
-    return {Status::OverLimit,
-            fmt::format("the compiler crashed (SIG{}); the program may be too deeply nested",
-                        sigabbrev_np(signal))};
+    return {Status::Crashed, fmt::format("the compiler crashed (SIG{}); the program may be too deeply nested",
+                                         sigabbrev_np(signal))};
   }
   return {Status::Unavailable, fmt::format("the compiler was stopped by signal {}", signal)};
 }
@@ -147,11 +154,15 @@ CompileResult run_child(std::string_view request, const CompileLimits& limits) {
   return CompileResult::parse(reply);
 }
 
+bool compiles_anything(const std::atomic<bool>* cancel) {
+  return run_child(CompileRequest{{"Main.hs", "main = print 1"}}.serialise(), {.cancel = cancel}).ok();
+}
+
 }  // namespace
 
 std::string CompileRequest::serialise() const {
   ByteWriter out;
-  out.varint(kProtocolVersion);
+  write_version(out);
   write_source(out, main);
   out.varint(modules.size());
   for (const auto& [name, source] : modules) {
@@ -182,7 +193,7 @@ CompileRequest CompileRequest::parse(std::string_view bytes) {
 
 std::string CompileResult::serialise() const {
   ByteWriter out;
-  out.varint(kProtocolVersion);
+  write_version(out);
   out.byte(static_cast<uint8_t>(status));
   out.sized(error);
   out.sized(executable.serialise());
@@ -211,7 +222,10 @@ Hash version_of(const std::filesystem::path& compiler) {
 
 CompileResult compile(const CompileRequest& request, const CompileLimits& limits) {
   try {
-    return run_child(request.serialise(), limits);
+    CompileResult result = run_child(request.serialise(), limits);
+    if (result.status == Status::Crashed && !compiles_anything(limits.cancel))
+      return {Status::Unavailable, "lazuli-compile cannot compile any program: install it again"};
+    return result;
   } catch (const std::runtime_error& error) {
     return {Status::Unavailable, error.what()};
   }

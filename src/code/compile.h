@@ -42,7 +42,8 @@ struct CompileResult {
   enum class Status : uint8_t {
     Compiled,
     Refused,      // The program is wrong.
-    OverLimit,    // It took too much time or memory, or it crashed the compiler.
+    OverLimit,    // It took too much time or memory.
+    Crashed,      // It crashed a compiler that works on other programs.
     Unavailable,  // The compiler could not be run, or was stopped from outside. Trying again may work.
   };
   Status status = Status::Unavailable;

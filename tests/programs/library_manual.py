@@ -25,7 +25,6 @@ Results differ from GHC's in these places:
 | `Floating` and `atan2` | None, if GHC has the GNU C library 2.36 and x86-64-v3. Elsewhere its own last bit varies |
 | `compare` on `IntSet` | The order of the ascending lists. GHC 9.0 errs for some keys outside 0 to 63 |
 | A strict fold or a test for a submap, over undefined values | The order of evaluation can decide which fails |
-| `seq` on an `Eval` | Takes its steps |
 | `unsafeAt`, `unsafeRead`, `unsafeWrite`; `unsafeFreeze`, `unsafeThaw` | Check the index; copy |
 | Other `unsafe` functions on vectors | Do as the safe ones |
 | `PrimMonad m`, `PrimState m` | Only in signatures. `m` is `ST s` or transformers over it, and never `IO` |
@@ -63,9 +62,9 @@ def constructor_of(choice: str) -> str:
     return f"({infix[1]})" if infix else choice.split()[0]
 
 
-def parts_of(name: str) -> list[str]:
-    """The methods of a class, or the constructors and fields of a type."""
-    everything = "\n".join(path.read_text() for path in sorted(LIBRARY.rglob("*.hs")))
+def parts_of(name: str, module: str) -> list[str]:
+    """The methods of a class, or the constructors and fields of a type. The module's own comes first."""
+    everything = "\n".join([source_of(module), *(path.read_text() for path in sorted(LIBRARY.rglob("*.hs")))])
     if found := re.search(rf"^class (?:.* => )?{name} [^=\n]*where\n((?:  .*\n)*)", everything, re.MULTILINE):
         return [method for line in re.findall(r"^  (.*?) ::", found[1], re.MULTILINE) for method in line.split(", ")]
     found = re.search(rf"^(?:data|newtype) {name}\b[^=]*=(.*(?:\n  \|.*)*)", everything, re.MULTILINE)
@@ -79,23 +78,23 @@ def export_list(module: str) -> list[re.Match[str]]:
     return list(EXPORT.finditer(header[1]))
 
 
-def subordinates(export: re.Match[str]) -> list[str]:
+def subordinates(export: re.Match[str], module: str) -> list[str]:
     parts = export["parts"]
     if not parts:
         return []
-    return parts_of(export["name"]) if parts == " (..)" else parts[2:-1].split(", ")
+    return parts_of(export["name"], module) if parts == " (..)" else parts[2:-1].split(", ")
 
 
 def exported_names(module: str) -> list[str]:
     """Leaves out the names of a module that is exported whole."""
     exports = [export for export in export_list(module) if export["name"]]
-    return [name for export in exports for name in [export["name"], *subordinates(export)]]
+    return [name for export in exports for name in [export["name"], *subordinates(export, module)]]
 
 
-def describe(export: re.Match[str]) -> str:
+def describe(export: re.Match[str], module: str) -> str:
     if export["module"]:
         return f"Everything in `{export['module']}`"
-    parts = ", ".join(f"`{part}`" for part in subordinates(export))
+    parts = ", ".join(f"`{part}`" for part in subordinates(export, module))
     return f"`{export['name']}`" + (f" ({parts})" if parts else "")
 
 
@@ -105,7 +104,7 @@ def section(module: str) -> str:
         if export["heading"]:
             groups.append((f"**{export['heading']}:** ", []))
         else:
-            groups[-1][1].append(describe(export))
+            groups[-1][1].append(describe(export, module))
     summary = re.findall(r"^-- \| (.*?\.)(?: |$)", source_of(module), re.MULTILINE)[0].replace('"', "`")
     lines = [f"- {title}{', '.join(names)}" for title, names in groups if names]
     items = [textwrap.fill(line, 120, subsequent_indent="  ") for line in lines]

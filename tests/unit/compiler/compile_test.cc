@@ -8,6 +8,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "base/error.h"
 #include "base/file.h"
 #include "code/loader.h"
 #include "compiler/pipeline.h"
@@ -115,14 +116,43 @@ TEST(Compile, AConfinedCompilerLeavesNothingInACache) {
   std::filesystem::remove_all(request.cache_folder);
 }
 
-TEST(Compile, AnAnswerCountsTowardsTheLimitOnMemory) {
-  const std::filesystem::path talker = fmt::format("{}talker-{}", testing::TempDir(), getpid());
-  replace_file(talker, "#!/bin/sh\ncat >/dev/null\nexec head -c 200000000 /dev/zero\n");
-  std::filesystem::permissions(talker, std::filesystem::perms::owner_all);
-  setenv("LAZULI_COMPILER", talker.c_str(), 1);
-  EXPECT_EQ(code::compile(program("main = print 1"), {.memory_bytes = 64 << 20}).status, Status::OverLimit);
+CompileResult compile_with(std::string_view compiler, const std::string& text,
+                           const code::CompileLimits& limits = {}) {
+  const std::filesystem::path path = fmt::format("{}compiler-{}", testing::TempDir(), getpid());
+  replace_file(path, compiler, 0700);
+  setenv("LAZULI_COMPILER", path.c_str(), 1);
+  CompileResult result = code::compile(program(text), limits);
   unsetenv("LAZULI_COMPILER");
-  std::filesystem::remove(talker);
+  std::filesystem::remove(path);
+  return result;
+}
+
+TEST(Compile, AnAnswerCountsTowardsTheLimitOnMemory) {
+  const char* talker = "#!/bin/sh\ncat >/dev/null\nexec head -c 200000000 /dev/zero\n";
+  EXPECT_EQ(compile_with(talker, "main = print 1", {.memory_bytes = 64 << 20}).status, Status::OverLimit);
+}
+
+TEST(Compile, ACompilerThatWasCutShortIsUnavailable) {
+  EXPECT_EQ(compile_with(read_file(code::compiler_path(), 2'000'000), "main = print 2").status,
+            Status::Unavailable);
+}
+
+TEST(Compile, ACrashOnOneProgramIsThatProgramsFault) {
+  const std::string answer = code::compile(program("main = print 1")).serialise();
+  const std::string fussy = "#!/bin/sh\ngrep -qa fatal && kill -SEGV $$\nexec tail -n +4 \"$0\"\n" + answer;
+  EXPECT_EQ(compile_with(fussy, "main = print 2 -- fatal").status, Status::Crashed);
+}
+
+TEST(Compile, TheAnswerOfAnotherReleaseIsRefused) {
+  const std::string answer = code::compile(program("main = print 1")).serialise();
+  EXPECT_TRUE(CompileResult::parse(answer).ok());
+  // The versions of the protocol and of blocks, and the release's first digit.
+  for (const size_t place : {0, 1, 3}) {
+    std::string other = answer;
+    ++other[place];
+    EXPECT_THAT([&] { CompileResult::parse(other); },
+                testing::ThrowsMessage<Error>(HasSubstr("another version")));
+  }
 }
 
 TEST(Compile, TakesAThousandLiteralStrings) {
