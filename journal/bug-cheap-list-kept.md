@@ -1,6 +1,6 @@
 # A cheap list behind a helper or a composition was kept
 
-Cases: user-56 and user-61, which are **open**; and user-59, user-62 and user-64, which an attempt caused. Found by the compiler's testers, models.
+Cases: user-56 and user-61, and K27, which are **partly open**; and user-59, user-62 and user-64, which an attempt caused. Found by the compiler's testers, models.
 
 **How it showed.** A loop that folded `filter odd . map (* 3) $ [1 .. n]`, or `cands n` for `cands n = [1 .. n]`, failed for memory. With the list written out in place it did not.
 
@@ -16,4 +16,9 @@ joins and, in a composition, `filter`. That gave up `init [1 .. n]`, which had b
 
 Even so, a search under `maximumBy` or `foldl1` was repeated in each turn, and took minutes where it had taken 0.17 s (user-64). Each version made some program that had worked far slower, so all of it was undone.
 
-**Test.** `test_user_61_*` in `tests/cluster/open/test_compiler_costs.py` is expected to fail.
+**The fix.** `plain_lists.h` now admits nothing that skips items: only a range or an `iterate`, under `map`, `take`, `init` and `tail`, through any helpers and compositions, with functions that are seen to be
+machine arithmetic. Making such a list again costs a bounded amount for each item that is read, whatever reads it.
+
+**What remains.** A `filter`, which may be a search, and arithmetic on `Integer`s, which may be large.
+
+**Tests.** `test_a_cheap_list_that_a_loop_folds_is_not_kept` and `test_a_list_that_only_looks_cheap_is_made_once_for_a_loop`. `test_a_composed_list_that_a_loop_folds_is_not_kept` is expected to fail.

@@ -3,7 +3,7 @@
 //   \x -> ... let t = e in b ...   =>   let t = e in \x -> ... b ...      if e does not use x, and may loop
 //
 // A scrutinee, an alternative or the call that makes a function floats in the same way, and so do the cheap
-// bindings that e needs. A list from the library stays if it is used once, and is cheap or will fuse. This
+// bindings that e needs. A list stays if it is used once, and is cheap or will fuse. This
 // runs before inlining, and only on the program's own code, which has no effects to move.
 //
 // It runs once more when results have been unboxed. Then only a call of one of the program's own functions
@@ -12,6 +12,7 @@
 #include "core/dependencies.h"
 #include "core/long_work.h"
 #include "core/passes.h"
+#include "core/plain_lists.h"
 #include "core/terms.h"
 #include "core/traverse.h"
 
@@ -38,7 +39,8 @@ class Floater {
  public:
   enum class Stage : uint8_t { Early, Late };
 
-  Floater(Program& program, Stage stage) : program_(program), work_(program), stage_(stage) {}
+  Floater(Program& program, Stage stage)
+      : program_(program), work_(program), plain_(program, work_), stage_(stage) {}
 
   void run() {
     if (stage_ == Stage::Early) note_globals();
@@ -102,7 +104,9 @@ class Floater {
   // A list that is used once is not kept if it will fuse, or if making an item costs no more than reading
   // one.
   bool is_better_remade(const Var* var, const Expr* value) {
-    if (var->usage.count != 1 || var->usage.is_repeated || !work_.makes_list(value)) return false;
+    if (var->usage.count != 1 || var->usage.is_repeated) return false;
+    if (plain_.is_plain(var, value)) return true;
+    if (!work_.makes_list(value)) return false;
     bool has_costly_items = false;
     for_each_node(value, [&](const Expr* node) {
       if (node->kind != Kind::Var) return;
@@ -291,6 +295,7 @@ class Floater {
 
   Program& program_;
   LongWork work_;
+  PlainLists plain_;
   Stage stage_;
   VarTable<Known> known_;
   VarTable<bool> is_number_;

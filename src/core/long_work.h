@@ -23,8 +23,10 @@ class LongWork {
   // It is made by a function of the library that fuses under GHC too.
   bool makes_list(const Expr* expr);
 
- private:
+  // Every path through it raises an error.
   bool fails(const Expr* expr);
+
+ private:
   bool has_long_step(const Expr* expr);
 
   VarTable<bool> fails_;

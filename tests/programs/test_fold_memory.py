@@ -80,6 +80,20 @@ def test_an_unboxed_vector_that_a_monad_makes_stays_unboxed(tmp_path, making):
     assert in_little_memory(tmp_path, program, b"5000000\n" + b"x" * 5_000_000) == "5000000"
 
 
+@pytest.mark.parametrize("items", [
+    "range n", "init [1 .. n + 1]", "tail (range (n + 1))", "take n . iterate (+ 1) $ 1",
+    "map (\\k -> k `mod` 7 + 1) . tail . range $ n + 1", "init [1 .. length (range n) + 1]"])
+def test_a_cheap_list_that_a_loop_folds_is_not_kept(tmp_path, items):
+    program = f"""
+range :: Int -> [Int]
+range n = [1 .. n]
+main = do
+  n <- (\\text -> 6000000 + length text) <$> getContents
+  mapM_ (\\i -> print (length [x | x <- {items}, x /= i])) [0, -1 :: Int]
+"""
+    assert in_little_memory(tmp_path, program, b"") == "6000000\n6000000"
+
+
 def test_st_makes_a_vector_in_place(tmp_path):
     program = VECTORS + "main = readLn >>= \\n -> print (U.sum (runST (U.generateM n (return . signum))))\n"
     assert in_little_memory(tmp_path, program, b"7000000") == "6999999"

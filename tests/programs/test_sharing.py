@@ -167,3 +167,20 @@ allowance quick = {result}
 {{-# NOINLINE allowance #-}}
 main = getContents >>= \\text -> print [allowance (odd i) | i <- [1 .. length text]]
 """) == times
+
+
+@pytest.mark.parametrize("items", [
+    "init (map g [1 .. 1] ++ [0])", "tail . map g $ [1 .. 2]", "tail (map (flip (const g) 1) [1 .. 2])",
+    "tail (map (fst (g, n)) [1 .. 2])", "upTo n", "tail (range (g n))", "take 2 . iterate g $ 1",
+    "tail (filter (\\k -> k > 1 || g k > 0) (range n))"])
+def test_a_list_that_only_looks_cheap_is_made_once_for_a_loop(tmp_path, items):
+    assert times_traced(tmp_path, Main=f"""
+import Debug.Trace
+range, upTo :: Int -> [Int]
+range n = [1 .. n]
+upTo n = [1 .. trace "work" n]
+{{-# NOINLINE table #-}}
+table :: (Int -> Int) -> Int -> [Int]
+table g n = [length [x | x <- {items}, x /= i] | i <- [1 .. n]]
+main = getContents >>= print . table (\\k -> trace "work" k) . length
+""") == 1

@@ -53,15 +53,12 @@ main = do
 
 
 @known_bug("the list floats out of the loop, and is kept")
-@pytest.mark.parametrize("items", ["range n", "init [1 .. n + 1]", "tail (range (n + 1))",
-                                   "take n . iterate (+ 1) $ 1"])
-def test_a_cheap_list_that_a_loop_folds_is_not_kept(program, items):
+@pytest.mark.parametrize("items", ["filter odd . map (* 3) $ [1 .. 2 * n]", "take n . iterate (+ 1) $ (1 :: Integer)"])
+def test_a_composed_list_that_a_loop_folds_is_not_kept(program, items):
     source = program(f"""
-range :: Int -> [Int]
-range n = [1 .. n]
 main = do
   n <- (\\text -> 6000000 + length text) <$> getContents
-  mapM_ (\\i -> print (length [x | x <- {items}, x /= i])) [0, -1 :: Int]
+  mapM_ (\\i -> print (length [x | x <- {items}, x /= i])) [0, -1]
 """)
     done = subprocess.run([LAZULI, "eval", "--memory", "64M", source], input=b"", capture_output=True, timeout=120)
     assert done.stdout == b"6000000\n" * 2
