@@ -227,14 +227,13 @@ void EntryValues::forget_parts() {
   decltype(parts_)().swap(parts_);
 }
 
+// Equal objects have one name. Which of them it stands for must not depend on the order of a hash table.
 void EntryValues::sweep(heap::Collector& collector) {
-  names_.sweep(collector, [&](Digest name, std::optional<Value> object) {
+  names_.sweep(collector, [&](Digest name) {
+    const auto part = parts_.find(name);
     // One that has been evicted is a placeholder now.
-    if (object && object->is_evaluated()) {
-      parts_[name] = *object;
-    } else {
-      parts_.erase(name);
-    }
+    if (part != parts_.end() && !(collector.survives(part->second) && part->second.is_evaluated()))
+      parts_.erase(part);
   });
 }
 

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <optional>
 #include <utility>
 #include <vector>
 
@@ -33,11 +32,10 @@ class ObjectNames {
     Map().swap(young_);
     Map().swap(old_);
   }
-  [[nodiscard]] size_t bytes() const {
-    return (young_.capacity() + old_.capacity()) * sizeof(Map::value_type);
-  }
+  // A map is about half full. Its capacity depends on its hash's seed, so a simulation would not repeat.
+  [[nodiscard]] size_t bytes() const { return 2 * (young_.size() + old_.size()) * sizeof(Map::value_type); }
 
-  // Calls `moved` for each name whose object has moved or died, with that object if it lives.
+  // Calls `moved` for each name whose object has moved or died, in no order.
   template <typename Moved>
   void sweep(const heap::Collector& collector, const Moved& moved) {
     std::vector<std::pair<Value, Digest>> movers;
@@ -46,7 +44,7 @@ class ObjectNames {
       const bool lives = collector.survives(object) && !object.is_immediate();
       if (lives && object.bits == each.first) return false;
       if (lives) movers.emplace_back(object, each.second);
-      moved(each.second, lives ? std::optional(object) : std::nullopt);
+      moved(each.second);
       return true;
     };
     absl::erase_if(young_, leaves);

@@ -184,7 +184,7 @@ void Findings::sweep(heap::Collector& collector) {
     return each.second.empty();
   });
   std::erase_if(new_names_, [&](auto& each) { return !collector.survives(each.first); });
-  names_.sweep(collector, [](Digest /*name*/, std::optional<Value> /*object*/) {});
+  names_.sweep(collector, [](Digest /*name*/) {});
 }
 
 void Findings::shed() {

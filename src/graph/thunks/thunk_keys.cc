@@ -20,6 +20,9 @@ constexpr size_t kOwnWords = 48;
 // The low byte of the first word of a value that is no immediate. That of data is its Kind.
 enum Form : uint8_t { kName = 0x10, kCode, kEnclosing };
 
+// Within its chunk. Where the chunks lie differs between two runs of one simulation.
+size_t place_of(Value object) { return object.bits / sizeof(Value) % heap::kChunkWords; }
+
 }  // namespace
 
 std::optional<Digest> ThunkKeys::key_of(Value thunk, Header header, int64_t allowed_words) {
@@ -74,7 +77,7 @@ std::optional<Digest> ThunkKeys::digest_of(const Spell& spell) {
 bool ThunkKeys::put_variable(Value value) {
   const Value end = follow(value);
   if (end.is_immediate() || !is_data(end)) return put_value(value);
-  Known& known = known_[end.bits % known_.size()];
+  Known& known = known_[place_of(end) % known_.size()];
   if (known.bits != end.bits) {
     const size_t begin = words_.size();
     const size_t most_words = std::exchange(most_words_, begin + kOwnWords);
@@ -126,7 +129,7 @@ bool ThunkKeys::put_function(Value function) {
     return is_spelt;
   };
   if (!enclosing_.empty()) return spell();
-  Known& known = known_[function.bits % known_.size()];
+  Known& known = known_[place_of(function) % known_.size()];
   if (known.bits != function.bits) known = {function.bits, digest_of(spell)};
   return known.digest && put_name(*known.digest);
 }
