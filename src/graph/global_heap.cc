@@ -411,6 +411,7 @@ void GlobalHeap::set_key_owners(std::vector<net::Peer> nodes) {
 }
 
 void GlobalHeap::shed(bool is_overfull) {
+  const absl::Cleanup fold = [&] { parts_->tables.placeholders.fold(); };
   if (is_overfull && parts_->tables.drop_unneeded) parts_->tables.drop_unneeded();
   parts_->tables.findings.shed();
   parts_->memo_claims.shed();
@@ -441,6 +442,8 @@ bool GlobalHeap::bale(const std::function<std::optional<machine::BalingPlan>()>&
   const bool has_many_names = tables.directory.bytes() > tables.heap.limit_bytes() / 16;
   absl::flat_hash_set<uint64_t> spared = tables.holds.known_in_flight();
   tables.copies.for_each([&](const Placeholder& /*record*/, Value copy) { spared.insert(copy.bits); });
+  // A lazy array stays in any case, and would come again with the next thunk that mentions it.
+  tables.thunks.for_each([&](const ThunkCopies::Copy& copy) { spared.insert(follow(copy.value).bits); });
   tables.directory.forget_values([&](Entry entry) {
     const Value value = tables.directory.value(entry);
     return value.is_evaluated() && !value.is_immediate() &&
@@ -462,6 +465,7 @@ bool GlobalHeap::bale(const std::function<std::optional<machine::BalingPlan>()>&
     baler.run(*made, [](Header remote, size_t field) {
       return remote == Card::kHeader && field == Card::kOriginal;
     });
+  tables.placeholders.fold();
   return true;
 }
 
@@ -518,8 +522,8 @@ uint64_t GlobalHeap::count_reruns() {
 
 size_t GlobalHeap::table_bytes() const {
   const Tables& tables = parts_->tables;
-  const size_t bytes = tables.directory.bytes() +
-                       (tables.placeholders.size() + tables.copies.size()) * sizeof(Placeholder) +
+  const size_t bytes = tables.directory.bytes() + tables.placeholders.bytes() +
+                       tables.copies.size() * sizeof(Placeholder) +
                        tables.thunks.size() * sizeof(ThunkCopies::Copy) + tables.holds.bytes() +
                        tables.routes.bytes() + tables.findings.bytes() + tables.regions.bytes();
   // Even tables that are nearly empty take their first blocks.

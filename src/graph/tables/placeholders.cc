@@ -97,9 +97,10 @@ void Placeholders::let_go_of_unreached(const heap::Collector& collector) {
   std::vector<Id> ids = std::exchange(young_, {});
   if (collector.is_major()) ids = records_.ids();
   for (const Id id : ids) {
-    Placeholder* record = records_.find(id);
-    if (record == nullptr) continue;
-    if (!collector.survives(record->remote)) {
+    if (!records_.has(id)) continue;
+    Value& remote = records_.storage().remote(decltype(records_)::index_of(id));
+    if (!collector.survives(remote)) {
+      Placeholder* record = &records_[id];
       if (record->role == Placeholder::Role::Spark && record->asked != kNoPeer) ++counters_.loans_cancelled;
       if (record->role == Placeholder::Role::Loan && record->carrier != 0)
         dropped_loans_.insert(record->code);
@@ -107,7 +108,7 @@ void Placeholders::let_go_of_unreached(const heap::Collector& collector) {
       let_go(*record);
       record->is_let_go = true;
       unreached_.push_back(id);
-    } else if (collector.is_young(record->remote)) {
+    } else if (collector.is_young(remote)) {
       young_.push_back(id);
     }
   }

@@ -1,4 +1,5 @@
-// Records with ids that are never used again, so that a stale id finds nothing. A record does not move.
+// Records with ids that are never used again, so that a stale id finds nothing. A record does not move,
+// unless its Storage says so.
 #pragma once
 
 #include <cstddef>
@@ -11,12 +12,12 @@ namespace lazuli::graph {
 
 using Id = uint64_t;  // Never 0, and below 2^63.
 
-template <typename Record>
+template <typename Record, typename Storage = std::deque<Record>>
 class Slab {
  public:
   Id add(Record record) {
     if (free_.empty()) {
-      free_.push_back(records_.size());
+      free_.push_back(generations_.size());
       records_.emplace_back();
       generations_.push_back(0);
     }
@@ -28,16 +29,16 @@ class Slab {
     return id_of(index);
   }
 
-  Record* find(Id id) {
-    const size_t index = id & kIndexMask;
-    const bool is_live = index < generations_.size() && id_of(index) == id && generations_[index] % 2 == 1;
-    return is_live ? &records_[index] : nullptr;
+  [[nodiscard]] bool has(Id id) const {
+    const size_t index = index_of(id);
+    return index < generations_.size() && id_of(index) == id && generations_[index] % 2 == 1;
   }
-  Record& operator[](Id id) { return records_[id & kIndexMask]; }
+  Record* find(Id id) { return has(id) ? &records_[index_of(id)] : nullptr; }
+  Record& operator[](Id id) { return records_[index_of(id)]; }
 
   void erase(Id id) {
-    records_[id & kIndexMask] = {};
-    if (++generations_[id & kIndexMask] < kLastGeneration) free_.push_back(id & kIndexMask);
+    records_[index_of(id)] = {};
+    if (++generations_[index_of(id)] < kLastGeneration) free_.push_back(index_of(id));
     --size_;
   }
 
@@ -51,6 +52,10 @@ class Slab {
   }
   [[nodiscard]] size_t size() const { return size_; }
 
+  Storage& storage() { return records_; }
+  [[nodiscard]] const Storage& storage() const { return records_; }
+  static size_t index_of(Id id) { return id & kIndexMask; }  // In that.
+
  private:
   static constexpr int kIndexBits = 32;
   static constexpr uint64_t kIndexMask = UINT32_MAX;
@@ -58,7 +63,7 @@ class Slab {
 
   [[nodiscard]] Id id_of(size_t index) const { return Id{generations_[index]} << kIndexBits | index; }
 
-  std::deque<Record> records_;
+  Storage records_;
   std::vector<uint32_t> generations_;  // Odd while the record is live.
   std::vector<uint32_t> free_;
   size_t size_ = 0;

@@ -85,6 +85,7 @@ bool MemoryGuard::has_outgrown(size_t limit_bytes) const {
   const size_t room_bytes = limit_bytes - std::min(limit_bytes, live_bytes + held_bytes);
   if (is_overflowing_)
     return old_bytes + held_bytes > round_bytes(limit_bytes) && old_bytes > live_bytes + limit_bytes / 32;
+  if (is_lingering_) return old_bytes > live_bytes + limit_bytes / 8;
   const size_t step_bytes =
       may_hurry_ ? room_bytes / 8 * 7 : std::min(std::max(room_bytes / 8, limit_bytes / 32), room_bytes / 2);
   return old_bytes + held_bytes > full_bytes(limit_bytes) &&
@@ -217,6 +218,11 @@ void MemoryGuard::shed(size_t limit_bytes) {
   worked_at_shedding_ = scheduler_.worked();
 }
 
+void MemoryGuard::note_shedding_round() {
+  const Duration worked = scheduler_.worked() - std::exchange(worked_at_shedding_, scheduler_.worked());
+  if (worked < collection_cost(machine_.heap())) ++vain_sheddings_;
+}
+
 void MemoryGuard::relieve(size_t limit_bytes, Time now) {
   constexpr size_t kLeastGainParts = 64;
   constexpr size_t kRetryParts = 16;
@@ -256,6 +262,9 @@ void MemoryGuard::note_collection(size_t limit_bytes) {
   const Duration worked = scheduler_.worked() - std::exchange(worked_at_collection_, scheduler_.worked());
   const bool is_dear = used_bytes() > limit_bytes / 8 * 7 && worked < collection_cost(machine_.heap());
   dear_collections_ = is_dear ? dear_collections_ + 1 : dear_collections_ / 2;
+  is_lingering_ = (is_lingering_ || dear_collections_ >= kMostVainReliefs) &&
+                  used_bytes() > limit_bytes / 8 * 7 && used_bytes() <= limit_bytes &&
+                  !spiller_.has_disk_for(limit_bytes);
 }
 
 bool MemoryGuard::is_hovering(size_t limit_bytes) const {
@@ -276,12 +285,14 @@ void MemoryGuard::spill(size_t least_bytes, size_t limit_bytes, Time now) {
   if (awaits_census_) return;
   if (!spiller_.has_disk_for(limit_bytes)) global_heap_.yield_old_recipes();
   const size_t taken_bytes = std::min(machine_.heap().old_bytes() + held_bytes(), limit_bytes);
+  const bool keeps_copies = spills_copies(limit_bytes);
   spiller_.spill(
-      limit_bytes + limit_bytes / 16 - taken_bytes, spills_copies(limit_bytes),
+      limit_bytes + limit_bytes / 16 - taken_bytes, keeps_copies,
       [&] {
         if (used_bytes() <= least_bytes) return false;
         park_hoarders(limit_bytes);
         spilled_from_bytes_ = used_bytes();
+        if (!keeps_copies && global_heap_.sizes().copies > 0) note_shedding_round();
         return true;
       },
       now);

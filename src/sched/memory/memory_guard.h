@@ -93,10 +93,11 @@ class MemoryGuard {
   [[nodiscard]] bool may_hold_waste(Time now) const;
   void park_hoarders(size_t limit_bytes);
   void park_all();
-  // These three are for Note [Copies in use].
+  // These four are for Note [Copies in use].
   [[nodiscard]] bool needs_copies() const { return vain_sheddings_ >= 2; }
   [[nodiscard]] bool spills_copies(size_t limit_bytes) const;
   void shed(size_t limit_bytes);
+  void note_shedding_round();  // A round of spilling sheds too.
   void relieve(size_t limit_bytes, Time now);
   void note_collection(size_t limit_bytes);
   // Whether it mostly collects, just under its limit, while its disk could take all that it has.
@@ -123,6 +124,9 @@ class MemoryGuard {
   bool may_crawl_ = false;
   int vain_reliefs_ = 0;
   int64_t dear_collections_ = 0;  // Those that cost more than the work before them.
+  // It stays just under its limit, and has no disk to spill to. Its garbage may then pass the limit by an
+  // eighth, as under `eval`.
+  bool is_lingering_ = false;
   Duration worked_at_overflow_{};
   int vain_sheddings_ = 0;
   Duration worked_at_shedding_{};
