@@ -16,3 +16,9 @@ def test_thunks_of_twice_the_clusters_memory_outlive_their_root(make_cluster, tm
     assert cluster.ok("result", "--wait", job) == cluster.ok("eval", OVERFLOW, "--", "dropped", 15, 12)
     stats = cluster.status(job)["stats"]
     assert stats["disk_bytes_written"] > 0 and stats["deposited_bytes"] > 0
+
+
+def test_long_arrays_that_each_fit_are_spilled(make_cluster):
+    cluster = make_cluster(1, "--threads=2", "--node-memory=128M", "--node-disk=1G")
+    command = [REPOSITORY / "tests/simulation/LongArrays.hs", "--", 1_000_000, 10]
+    assert cluster.ok("run", "--time-limit=140", *command) == cluster.ok("eval", *command)

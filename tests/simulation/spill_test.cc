@@ -130,11 +130,30 @@ TEST_F(Spilling, ANodeThatMostlyCollectsJustUnderItsLimitSpills) {
   EXPECT_LT(counter("max_collection_seconds"), 0.6);
 }
 
+TEST_F(Spilling, WithoutADiskItCollectsLessOften) {
+  memory_bytes_ = 16 * kMiB;
+  slice_ = 5us;
+  start(1, 0, {"650000", "1000"}, "Hover.hs");
+  expect_right_answer();
+  EXPECT_LT(counter("major_collections"), 100);  // It makes old garbage of 69 eighths of the limit.
+}
+
 TEST_F(Spilling, ArraysThatOtherNodesHoldGoToo) {
   start(3, 16 * kMiB, {"pairs", "110", "2", "2000"});
   expect_right_answer();
   EXPECT_EQ(later_runs(), 0);
   EXPECT_LT(counter("major_collections"), 400);
+}
+
+// Each has a fifth of the limit, of which two thirds are its elements.
+TEST_F(Spilling, LongArraysOfSmallElementsGoToDisksPeersAndSnapshots) {
+  interval_ = 100ms;
+  start(4, 3 * kMiB, {"17000", "16"}, "LongArrays.hs");
+  root_after(8 * kMiB);
+  cluster_->network().crash(cluster_->address(cluster_->root().value_or(0)));
+  expect_right_answer();
+  EXPECT_GT(counter("deposited_bytes"), 0);
+  EXPECT_EQ(counter("rollbacks"), 1);
 }
 
 TEST_F(Spilling, AFullNodeKeepsTheCopiesThatATaskIsReading) {
@@ -149,19 +168,37 @@ TEST_F(Spilling, OrSpillsThemIfTheyOutgrowIt) {
   memory_bytes_ = 16 * kMiB;
   start(3, 128 * kMiB, {"table", "45000", "2"});
   expect_right_answer();
+  EXPECT_EQ(later_runs(), 0);
   EXPECT_LT(cluster_->status().stats().graph_bytes_sent(), 200 * kMiB);
 }
 
-// It shows in one run of two, and in one of fourteen at the size above.
 TEST_F(Spilling, PlaceholdersDoNotFillANode) {
-  constexpr int kTries = 20;
   memory_bytes_ = 16 * kMiB;
-  for (int tried = 0; tried == 0 || (tried < kTries && later_runs() == 0); ++tried) {
+  start(3, 128 * kMiB, {"table", "70000", "1"});
+  expect_right_answer();
+  EXPECT_EQ(later_runs(), 0);
+}
+
+TEST_F(Spilling, ALazyArrayIsNotFetchedAgainAfterEachRound) {
+  memory_bytes_ = 16 * kMiB;
+  start(3, 128 * kMiB, {"table", "60000", "1"});
+  expect_right_answer();
+  EXPECT_EQ(later_runs(), 0);
+  EXPECT_LT(cluster_->status().stats().graph_bytes_sent(), 200 * kMiB);
+}
+
+TEST_F(Spilling, ASimulatedRunRepeats) {
+  memory_bytes_ = 8 * kMiB;
+  const auto run = [&] {
     cluster_.reset();
-    start(3, 128 * kMiB, {"table", "70000", "1"});
+    start(3, 128 * kMiB, {"table", "20000", "1"});
     expect_right_answer();
-  }
-  KNOWN_BUG(EXPECT_EQ(later_runs(), 0), "later_runs");
+    EXPECT_GT(counter("spilled_bytes"), 0);
+    return std::tuple(cluster_->network().now(), cluster_->status().stats().graph_bytes_sent(),
+                      counter("spilled_bytes"));
+  };
+  const auto first = run();
+  for (int again = 0; again < 2; ++again) EXPECT_EQ(run(), first);
 }
 
 TEST_F(Spilling, PeersStandInForADiskThatFills) {

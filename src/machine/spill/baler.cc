@@ -45,6 +45,8 @@ uint64_t inner(size_t field_offset, size_t offset) {
   return bale::kInner + (offset - field_offset) * kWordBytes;
 }
 
+uint64_t trail_to(uint64_t number, size_t offset) { return 2 * Spot::at(number, offset).bits + 1; }
+
 Spot spot_in(uint64_t trail) {
   if (trail % 2 != 0) return {trail / 2};
   return {is_receipt({trail}) ? 0 : Value{trail}.raw(0)};
@@ -62,13 +64,17 @@ Baler::Baler(Machine& machine)
     const std::scoped_lock lock(marks_lock_);
     mark(held);
   });
+  // Hash tables show their objects in an order that no simulation could repeat.
+  std::ranges::sort(marks_, {}, [&](const std::unique_ptr<Marks>& marks) {
+    return std::pair(heap_.is_young(Value{reinterpret_cast<uint64_t>(marks->first)}), marks->first);
+  });
 }
 
 void Baler::mark(Value object) {
   const size_t index = object.bits / kWordBytes % heap::kChunkWords;
   if (last_marks_ == nullptr || last_marks_->first != object.object() - index) {
     Marks*& marks = marks_by_chunk_[object.bits >> heap::kChunkShift];
-    if (marks == nullptr) (marks = &marks_.emplace_back())->first = object.object() - index;
+    if (marks == nullptr) marks = marks_.emplace_back(std::make_unique<Marks>(object.object() - index)).get();
     last_marks_ = marks;
   }
   last_marks_->bits[index / 64] |= uint64_t{1} << index % 64;
@@ -77,7 +83,7 @@ void Baler::mark(Value object) {
 // It may or may not come to those that `visit` adds.
 void Baler::for_each_mark(const auto& visit) {
   for (size_t chunk = 0, chunks = marks_.size(); chunk < chunks; ++chunk) {
-    const Marks& marks = marks_[chunk];
+    const Marks& marks = *marks_[chunk];
     for (size_t word = 0; word < marks.bits.size(); ++word) {
       for (uint64_t bits = marks.bits[word]; bits != 0; bits &= bits - 1)
         visit(Value{reinterpret_cast<uint64_t>(marks.first + 64 * word + std::countr_zero(bits))});
@@ -139,6 +145,9 @@ void Baler::settle(Value& field, bool is_small) {
     if (!has_stopped_ && goes_alone(header)) {
       trails_of_bytes_[value.bits] = bales_.cellar().store(value.bytes()).bits;
       moved_bytes_ += header.byte_count();
+    } else if (!has_stopped_ && is_long_array(header) && (plan_.takes_thunks || !is_lazy(value))) {
+      if (put_off_for_samples(field)) return;
+      take_in_slices(value);
     } else if (!has_stopped_ && !is_small && weighs(value, kLeastWords)) {
       take(value);
     } else {
@@ -156,9 +165,14 @@ inline bool Baler::goes_alone(Header header) const {
   return header.kind() == Kind::Bytes && header.byte_count() >= std::max(kLeastBytes, plan_.bale_bytes / 16);
 }
 
+inline bool Baler::is_long_array(Header header) const {
+  return header.kind() == Kind::Array && header.pointer_count() > most_words_ / kTrailingWords;
+}
+
 inline bool Baler::can_move(Value value) const {
   const Header header{*value.object()};
-  if (header.kind() > Kind::Selector || header.words() - 2 >= most_words_) return false;
+  if (header.kind() > Kind::Selector || header.words() - 2 >= most_words_ || is_long_array(header))
+    return false;
   if (!plan_.takes_thunks && is_lazy(value)) return false;
   if (header.kind() != Kind::Constructor) return true;
   return header.low() < kFirstOwnConstructor &&
@@ -213,9 +227,8 @@ void Baler::take(Value root) {
     pending_.pop_back();
     const Value value{field};
     if (pending_.size() < small_above) small_above = SIZE_MAX;
-    if (const uint64_t* trail = trail_of(value)) {
-      const Spot spot = spot_in(*trail);
-      field = spot.number() == number_ ? inner(at, spot.offset_words()) : exit_to(value);
+    if (trail_of(value) != nullptr) {
+      field = point_to(at, value);
       continue;
     }
     is_full = is_full || words_ + kWordsPerPending * pending_.size() >= bale_words;
@@ -226,6 +239,58 @@ void Baler::take(Value root) {
     }
     field = goes ? inner(at, copy(value)) : exit_to(value);
   }
+}
+
+// Small thunks would seem large for what they all share, so a few go first, and take that with them.
+bool Baler::put_off_for_samples(Value& field) {
+  constexpr size_t kSamples = 8;
+  if (!sampled_arrays_.insert(field.bits).second) return false;
+  unsettled_.emplace_back(std::span(&field, 1), false);
+  const std::span<Value> elements = field.pointers();
+  for (size_t sample = 0; sample <= kSamples; ++sample) {
+    Value& element = elements[sample * (elements.size() - 1) / kSamples];
+    if (weighs(element, kTrailingWords)) unsettled_.emplace_back(std::span(&element, 1), false);
+  }
+  return true;
+}
+
+// All that goes along comes back at once. So in a very long one, whatever is worth an entry gets one.
+void Baler::take_in_slices(Value array) {
+  constexpr size_t kLimitPerArray = 4;
+  if (words_ > 0) close();
+  const size_t most_bytes = moved_bytes_ + heap_.limit_bytes() / kLimitPerArray;
+  std::vector<Value> slices;
+  for (std::span<const Value> elements = array.pointers(); !elements.empty();)
+    slices.push_back(take_slice(elements, moved_bytes_ < most_bytes ? kTrailingWords : kLeastWords));
+  *array.object() |= kMoved;
+  uint64_t& trail = array.object()[1] = slices.front().bits;
+  if (slices.size() == 1) return;
+  enter(trail = trail_to(number_, 0));
+  const Value tag = add_tag(slices.size());
+  tag.pointer(0) = Value{};
+  std::ranges::copy(slices, &tag.pointer(1));
+  number_ = bales_.add();
+}
+
+Value Baler::take_slice(std::span<const Value>& elements, size_t small_words) {
+  size_t count = 0;
+  for (; count < elements.size() && words_ + count < most_words_; ++count) {
+    const Value element = elements[count];
+    if (!is_literal(element) && trail_of(element) == nullptr && can_move(element) &&
+        !weighs(element, small_words))
+      take(element);
+  }
+  const size_t offset = std::exchange(words_, words_ + 1 + count);
+  body_.begin()[offset] = Header::of_length(Kind::Array, count).bits;
+  for (size_t at = offset + 1; const Value element : elements.first(count)) {
+    body_.begin()[at] = is_literal(element) ? element.bits : point_to(at, element);
+    ++at;
+  }
+  elements = elements.subspan(count);
+  uint64_t trail = trail_to(number_, offset);
+  const Value entry = enter(trail);
+  close();
+  return entry;
 }
 
 inline size_t Baler::copy(Value value) {
@@ -244,7 +309,7 @@ inline size_t Baler::copy(Value value) {
       pending_.push_back(offset + word);
     }
   }
-  const uint64_t trail = 2 * Spot::at(number_, offset).bits + 1;
+  const uint64_t trail = trail_to(number_, offset);
   if (header.kind() == Kind::Bytes) {
     trails_of_bytes_.try_emplace(value.bits, trail);
   } else {
@@ -254,17 +319,32 @@ inline size_t Baler::copy(Value value) {
   return offset;
 }
 
+inline uint64_t Baler::point_to(size_t at, Value value) {
+  const uint64_t* trail = trail_of(value);
+  const bool is_inside = trail != nullptr && spot_in(*trail).number() == number_;
+  return is_inside ? inner(at, spot_in(*trail).offset_words()) : exit_to(value);
+}
+
 uint64_t Baler::exit_to(Value value) {
   const auto [found, is_new] = exit_numbers_.try_emplace(value.bits, 1 + exits_.size());
   if (is_new) exits_.push_back(value);
   return bale::kExit + found->second * kWordBytes;
 }
 
-void Baler::close() {
-  const Header header = Header::of_length(Kind::Array, 1 + exits_.size());
+// For the open bale, whose entries get it. The caller fills it.
+Value Baler::add_tag(size_t exits) {
+  const Header header = Header::of_length(Kind::Array, 1 + exits);
   uint64_t* const object = heap_.allocate_words(header.words());
   *object = header.bits;
   const Value tag = tags_.emplace_back(Value::of(object));
+  for (const Value entry : entries_) entry.pointer(0) = tag;
+  entries_.clear();
+  added_bytes_ += header.words() * kWordBytes;
+  return tag;
+}
+
+void Baler::close() {
+  const Value tag = add_tag(exits_.size());
   const size_t bytes = words_ * kWordBytes;
   packed_.resize(std::max(packed_.size(), 2 + most_packed_bytes(words_) / kWordBytes));
   packed_[0] = words_;
@@ -274,12 +354,9 @@ void Baler::close() {
       bales_.cellar().store_packed({reinterpret_cast<char*>(packed_.data()), packed_bytes}, bytes);
   std::ranges::copy(exits_, &tag.pointer(1));
   if (!exits_.empty()) unsettled_.emplace_back(tag.pointers().subspan(1), false);
-  for (const Value entry : entries_) entry.pointer(0) = tag;
   bales_.set_bytes(std::exchange(number_, bales_.add()), bytes);
   moved_bytes_ += bytes;
-  added_bytes_ += header.words() * kWordBytes;
   words_ = 0;
-  entries_.clear();
   exits_.clear();
   exit_numbers_.clear();
 }

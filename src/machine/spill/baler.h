@@ -11,13 +11,19 @@
 //
 // It takes all that it can, hot or cold. What is in use comes back at about what it cost to write, so that is
 // within a constant factor of the best choice, and the next round is as far off as can be.
+//
+// Note [Slices]
+// A long array and its small elements can be more than any bale holds, and an entry for each element would
+// free nothing. So it is cut into *slices*: shorter arrays, each in a bale with its elements. The array's own
+// entry has a tag without a body, whose exits are the slices. Entering it opens them all, and joins them.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <array>
 #include <cstdint>
-#include <deque>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -51,12 +57,21 @@ class Baler {
   bool weighs(Value value, size_t words);
   [[nodiscard]] bool can_move(Value value) const;
   [[nodiscard]] bool goes_alone(Header header) const;
+  [[nodiscard]] bool is_long_array(Header header) const;
   // The word that says where it has gone: its entry or receipt, or twice its Spot plus 1. Null if it is here.
   uint64_t* trail_of(Value value);
   Value enter(uint64_t& trail);
   void take(Value root);
+  // These three are for Note [Slices]. The first returns whether the field must wait.
+  bool put_off_for_samples(Value& field);
+  void take_in_slices(Value array);
+  // Removes the elements that it has taken, with those of fewer than `small_words`. Gives the slice's entry.
+  Value take_slice(std::span<const Value>& elements, size_t small_words);
   size_t copy(Value value);  // Gives its offset.
+  // What the field at this offset of the open bale has for a value that it does not take now.
+  uint64_t point_to(size_t at, Value value);
   uint64_t exit_to(Value value);
+  Value add_tag(size_t exits);
   void close();
 
   heap::Heap& heap_;
@@ -68,12 +83,13 @@ class Baler {
   size_t added_bytes_ = 0;
 
   SpinLock marks_lock_;
-  std::deque<Marks> marks_;
+  std::vector<std::unique_ptr<Marks>> marks_;
   absl::flat_hash_map<uint64_t, Marks*> marks_by_chunk_;
   Marks* last_marks_ = nullptr;
   // Fields that wait for settle(), and whether they are known to lead to little.
   std::vector<std::pair<std::span<Value>, bool>> unsettled_;
   absl::flat_hash_map<uint64_t, uint64_t> trails_of_bytes_;  // An Integer may still need the original.
+  absl::flat_hash_set<uint64_t> sampled_arrays_;
   uint64_t first_number_ = 0;
   std::vector<Value> tags_;  // From that number on.
 

@@ -24,6 +24,18 @@ Value twin_of(heap::Heap& heap, Value failure) {
   return twin;
 }
 
+Value concatenate(heap::Heap& heap, std::span<const Value> arrays) {
+  size_t length = 0;
+  for (const Value array : arrays) {
+    LAZULI_CHECK_JOB(array.kind() == Kind::Array);
+    length += array.pointers().size();
+  }
+  const Value whole = heap.allocate(Header::of_length(Kind::Array, length), /*is_lasting=*/true);
+  for (Value* next = &whole.pointer(0); const Value array : arrays)
+    next = std::ranges::copy(array.pointers(), next).out;
+  return whole;
+}
+
 }  // namespace
 
 bool leads_to_spilled(std::span<const Value> values) {
@@ -63,11 +75,16 @@ std::optional<Value> Bales::open(Value spilled) {
   }
   if (header != kBaleEntry) return std::nullopt;
   const uint64_t number = spot_of(spilled).number();
-  const std::scoped_lock lock(lock_for(number));
+  std::unique_lock lock(lock_for(number));
   Bale& bale = bales_.at(number);
   if (bale.entries.empty()) return std::nullopt;
   const Value tag = spilled.pointer(0);
   const Value body = follow(tag.pointer(0));
+  if (body.is_immediate()) {
+    bale.is_joining = true;
+    lock.unlock();
+    return join(number, tag);
+  }
   const Cellar::Lot* lot = cellar_.find(body);
   if (lot == nullptr && !body.is_evaluated() && !is_failure(body)) return body;
 
@@ -86,15 +103,34 @@ std::optional<Value> Bales::open(Value spilled) {
   rebuild({words.data(), count}, tag);
   for (const Value entry : std::exchange(bale.entries, {}))
     machine_.resolve(entry, {words[spot_of(entry).offset_words()]});
+  note_opening(number, count * sizeof(uint64_t));
+  return std::nullopt;
+}
 
-  const size_t bytes = count * sizeof(uint64_t);
+std::optional<Value> Bales::join(uint64_t number, Value tag) {
+  std::vector<Value> slices;
+  for (const Value slice : tag.pointers().subspan(1)) {
+    if (const std::optional<Value> body = open(follow(slice))) return body;
+    slices.push_back(machine_.inspect(slice));
+  }
+  const std::scoped_lock lock(lock_for(number));
+  Bale& bale = bales_.at(number);
+  if (bale.entries.empty()) return std::nullopt;
+  const auto failure = std::ranges::find_if(slices, is_failure);
+  const Value whole = failure != slices.end() ? twin_of(heap_, *failure) : concatenate(heap_, slices);
+  machine_.resolve(std::exchange(bale.entries, {}).front(), whole);
+  note_opening(number, 0);
+  return std::nullopt;
+}
+
+void Bales::note_opening(uint64_t number, size_t bytes) {
+  Bale& bale = bales_.at(number);
   const size_t before_bytes = std::max(run_bytes(number - 1), run_bytes(number + 1));
   bale.run_bytes = before_bytes + bytes;
   bale.opened_at = ++openings_;
   counters_.opened_bytes += bytes;
   // A look-up in a tree often ends with two or three neighbours.
   if (before_bytes > 3 * bytes) counters_.scanned_bytes += bytes;
-  return std::nullopt;
 }
 
 Value Bales::read(Value receipt) {
@@ -194,6 +230,10 @@ void Bales::sweep(heap::Collector& collector) {
     Bale& bale = next->second;
     if (std::erase_if(bale.entries, [&](Value& entry) { return !collector.survives(entry); }) > 0)
       bale.is_stale = true;
+    // What the baler is shown stays. Otherwise the first slices could leave again while the last are fetched.
+    if (bale.is_joining && !bale.entries.empty()) {
+      for (Value slice : bale.entries.front().pointer(0).pointers()) collector.survives(slice);
+    }
     entry_count_ += bale.entries.size();
     next = bale.entries.empty() ? bales_.erase(next) : std::next(next);
   }

@@ -67,9 +67,13 @@ class Bales : private heap::Roots {
     std::atomic<uint64_t> opened_at = 0;  // By the count of openings.
     std::atomic<size_t> run_bytes = 0;    // Of it and of the neighbours that were opened in a row before it.
     bool is_stale = false;
+    bool is_joining = false;  // Its slices are being opened: see Note [Slices].
   };
 
   std::mutex& lock_for(uint64_t number) { return locks_[number % locks_.size()]; }
+  // As open(), for a tag without a body.
+  std::optional<Value> join(uint64_t number, Value tag);
+  void note_opening(uint64_t number, size_t bytes);
   // Leaves in `words`, in the place of each object's header, its new self.
   void rebuild(std::span<uint64_t> words, Value tag);
   // That of the bale with this number, if it has been opened lately.

@@ -38,12 +38,6 @@ def test_a_job_whose_sparks_results_do_not_fit_is_run_without_them(make_cluster)
     run_as_under_eval(cluster, "WideResults", 40, 125_000, 300_000_000, 5_000_000, seconds=140)
 
 
-@known_bug("the small elements of a long boxed array are not spilled")
-def test_long_arrays_that_each_fit_are_spilled(make_cluster):
-    cluster = make_cluster(1, "--threads=2", "--node-memory=128M", "--node-disk=1G")
-    run_as_under_eval(cluster, "LongArrays", 1_000_000, 10, seconds=140)
-
-
 def assert_outlives_the_crowd(cluster, job):
     assert_as_under_eval(cluster, job, TABLES)
     assert "without its sparks" not in cluster.ok("log", job)

@@ -77,6 +77,62 @@ TEST_F(Baling, AListLeavesLittleBehindWhicheverFieldIsItsTail) {
   }
 }
 
+// A bale holds 131,072 words.
+TEST_F(Baling, ALongArrayOfSmallElementsLeavesLittleBehind) {
+  for (const uint32_t length : {3000, 26'214, 26'215, 100'000, 140'000}) {
+    const Value array = heap_.allocate(Header::of_length(Kind::Array, length));
+    for (uint32_t i = 0; i < length; ++i) array.pointer(i) = make(Kind::Constructor, i, {}, {});
+    const heap::Handle root(heap_, make(Kind::Constructor, 0, array, array));
+    for (int round = 0; round < 2; ++round) {
+      bale();
+      EXPECT_LT(live_bytes(), 1000) << length;
+      const Value back = open(root.get().pointer(0));
+      ASSERT_EQ(back, open(root.get().pointer(1)));
+      ASSERT_EQ(back.pointers().size(), length);
+      for (uint32_t i = 0; i < length; ++i) ASSERT_EQ(open(back.pointer(i)).raw(0), i);
+    }
+  }
+}
+
+TEST_F(Baling, SoDoesOneOfThunksThatShareMuchAndPointToIt) {
+  constexpr uint32_t kLength = 100'000;
+  const Value array = heap_.allocate(Header::of_length(Kind::Array, kLength));
+  const Value shared = list(1000);
+  for (uint32_t i = 0; i < kLength; ++i) array.pointer(i) = make(Kind::Thunk, i, array, shared);
+  array.pointer(kLength - 1) = array.pointer(1);
+  const heap::Handle root(heap_, make(Kind::Constructor, 0, array, array.pointer(50'000)));
+  bale();
+  // This opens one slice alone.
+  EXPECT_EQ(open(root.get().pointer(1)).raw(0), 50'000);
+  bale();
+  EXPECT_LT(live_bytes(), 10'000);
+  const Value back = open(root.get().pointer(0));
+  EXPECT_EQ(open(back.pointer(kLength - 1)), open(back.pointer(1)));
+  EXPECT_EQ(open(back.pointer(50'000)), open(root.get().pointer(1)));
+  for (uint32_t i = 0; i < kLength - 1; ++i) {
+    const Value thunk = open(back.pointer(i));
+    ASSERT_EQ(thunk.raw(0), i);
+    ASSERT_EQ(open(thunk.pointer(0)), back);
+    ASSERT_EQ(open(thunk.pointer(1)), open(open(back.pointer(0)).pointer(1)));
+  }
+}
+
+TEST_F(Baling, AnArrayWaitsForASliceThatIsAwayAndIsLostWithIt) {
+  const Value array = heap_.allocate(Header::of_length(Kind::Array, 300'000));
+  std::ranges::fill(array.pointers(), Value{});
+  const heap::Handle root(heap_, make(Kind::Constructor, 0, array, {}));
+  bale();
+  ASSERT_TRUE(is_spilled(root.get().pointer(0)));
+  const auto slice = [&](size_t number) { return follow(root.get().pointer(0).pointer(0).pointer(number)); };
+  const heap::Handle away(heap_, machine_.make_remote(0, 1));
+  machine_.resolve(slice(2).pointer(0).pointer(0), away.get());
+  EXPECT_EQ(bales_.open(root.get().pointer(0)), away.get());
+  bale();
+  EXPECT_TRUE(slice(1).is_evaluated());
+  machine_.resolve(away.get(), make_failure(heap_, Reason::Lost, "lost"));
+  EXPECT_TRUE(is_failure(open(root.get().pointer(0))));
+}
+
 TEST_F(Baling, ACycleThroughBalesIsFreed) {
   heap::Handle root(heap_, list(1));
   root.get().pointer(1) = list(1000, root.get());
