@@ -9,6 +9,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <utility>
 
 namespace lazuli {
@@ -31,6 +32,15 @@ bool transfer(auto call, const Descriptor& file, auto* data, size_t bytes, size_
 }
 
 bool may_pass(int error) { return error == ENOSPC || error == EDQUOT || error == EIO || error == ENOENT; }
+
+Descriptor make_nameless_file(const std::filesystem::path& folder) {
+  Descriptor file(open(folder.c_str(), O_TMPFILE | O_EXCL | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (file.valid() || errno != EOPNOTSUPP) return file;
+  std::string path = folder / "spill-XXXXXX";
+  file = Descriptor(mkostemp(path.data(), O_CLOEXEC));
+  if (file.valid()) unlink(path.c_str());
+  return file;
+}
 
 Descriptor make_full_file(size_t bytes) {
   Descriptor file(memfd_create("full disk", MFD_CLOEXEC | MFD_ALLOW_SEALING));
@@ -74,16 +84,16 @@ Descriptor Disk::make_file(const std::filesystem::path& folder, size_t allowance
     spdlog::warn("the data folder {} had gone, and has been made again", folder.string());
     permissions(folder, std::filesystem::perms::owner_all, error);
   }
-  Descriptor file(open(folder.c_str(), O_TMPFILE | O_EXCL | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  Descriptor file = make_nameless_file(folder);
   if (!file.valid()) {
     if (!error) error = {errno, std::generic_category()};
-    if (!may_pass(error.value())) return {};
     spdlog::warn("a job cannot spill to {}: {}", folder.string(), error.message());
+    if (!may_pass(error.value())) return {};
     return make_full_file(std::min(allowance_bytes, longest.rlim_cur));
   }
   struct statfs system{};
   if (fstatfs(file.get(), &system) != 0 || system.f_type == TMPFS_MAGIC) return {};
-  const size_t bytes = std::min({allowance_bytes, longest.rlim_cur, system.f_blocks * system.f_bsize});
+  const size_t bytes = std::min({allowance_bytes, longest.rlim_cur, system.f_blocks * system.f_frsize});
   if (ftruncate(file.get(), static_cast<off_t>(bytes)) != 0) return {};
   return file;
 }
@@ -128,8 +138,8 @@ bool Disk::has_spare_room(size_t bytes) const {
   if (fstatfs(file_.get(), &system) != 0) return false;
   const bool has_no_size = system.f_blocks == 0;
   return has_no_size ||
-         system.f_bavail >= bytes / system.f_bsize + std::min(system.f_blocks / kReservedParts,
-                                                              kMostReservedBytes / system.f_bsize);
+         system.f_bavail >= bytes / system.f_frsize + std::min(system.f_blocks / kReservedParts,
+                                                               kMostReservedBytes / system.f_frsize);
 }
 
 // From the start of the file, so that it grows no more than it must.

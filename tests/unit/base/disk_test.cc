@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <seccomp.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -83,6 +84,22 @@ TEST(Disk, AFolderThatHasGoneIsMadeAgain) {
   const bool has_file = Disk::make_file(top / "node", 1 << 20).valid();
   std::filesystem::remove_all(top);
   EXPECT_TRUE(has_file);
+}
+
+// From then on, this process's file systems answer O_TMPFILE as NFS does.
+bool spills_without_nameless_files(const std::filesystem::path& folder) {
+  const scmp_arg_cmp is_nameless{2, SCMP_CMP_MASKED_EQ, O_TMPFILE, O_TMPFILE};
+  scmp_filter_ctx filter = seccomp_init(SCMP_ACT_ALLOW);
+  if (seccomp_rule_add_array(filter, SCMP_ACT_ERRNO(EOPNOTSUPP), SCMP_SYS(openat), 1, &is_nameless) != 0 ||
+      seccomp_load(filter) != 0)
+    return false;
+  return Disk(Disk::make_file(folder, kAllowanceBytes)).room_bytes() == kAllowanceBytes && is_empty(folder);
+}
+
+TEST(Disk, AFileSystemWithoutNamelessFilesIsUsedToo) {
+  const std::filesystem::path top = std::filesystem::current_path() / ("disk-" + std::to_string(getpid()));
+  EXPECT_EXIT(_exit(spills_without_nameless_files(top) ? 0 : 1), testing::ExitedWithCode(0), "");
+  std::filesystem::remove_all(top);
 }
 
 }  // namespace
