@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "memo/write_once_table.h"
-#include "simulation/known_bug.h"
 #include "simulation/trial.h"
 #include "store/encoding.h"
 
@@ -88,8 +87,7 @@ TEST(Streams, OneThatWasLentIsFreedAsItIsRead) {
       Program::compile(std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Begun.hs", {"500000"});
   Lab lab(program, 3, 256 * kMiB);
   EXPECT_EQ(lab.final_answer(), program.evaluate());
-  EXPECT_LT(lab.counter("max_node_live_bytes"), 13 * kMiB);
-  KNOWN_BUG(EXPECT_LT(lab.counter("max_node_live_bytes"), 4 * kMiB), "max_node_live_bytes");
+  EXPECT_LT(lab.counter("max_node_live_bytes"), 4 * kMiB);
 }
 
 // The tree is 8 MiB.

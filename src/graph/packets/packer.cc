@@ -26,15 +26,6 @@ constexpr size_t kGraphCuts = 8;
 
 constexpr uint64_t kAllPrivate = UINT64_MAX;
 
-// Whether it is a lazy list of which only the first few cells have been made.
-bool is_barely_begun(Value list) {
-  constexpr Header kCell = Header::make(Kind::Constructor, 1, 2);
-  constexpr int kMostCells = 4;
-  for (int cells = 0; cells < kMostCells && !is_leaf(list) && list.header().unmarked() == kCell; ++cells)
-    list = follow(list.pointer(1));
-  return !list.is_evaluated() && list.header().is_thunk();
-}
-
 // A packet with loans is never cut into pieces, so it has no root that is long by itself.
 bool is_vast(Value root) {
   if (!root.is_evaluated() || root.is_immediate()) return false;

@@ -148,4 +148,13 @@ inline size_t least_bytes(Value object) {
   return bytes;
 }
 
+// Whether it is a lazy list of which only the first few cells have been made.
+inline bool is_barely_begun(Value list) {
+  constexpr Header kCell = Header::make(Kind::Constructor, 1, 2);
+  constexpr int kMostCells = 4;
+  for (int cells = 0; cells < kMostCells && !is_leaf(list) && list.header().unmarked() == kCell; ++cells)
+    list = follow(list.pointer(1));
+  return !list.is_evaluated() && list.header().is_thunk();
+}
+
 }  // namespace lazuli::graph

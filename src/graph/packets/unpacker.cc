@@ -24,6 +24,13 @@ Value Unpacker::unpack_reply(ByteReader& in, PeerId sender, Value route) {
 std::span<const Value> Unpacker::unpack_sparks(ByteReader& in, PeerId sender) {
   has_sparks_ = true;
   unpack(in, sender, {});
+  // A stream that came with its spark serves no later loan, and its head would keep all that is read of it.
+  if (!roots_.empty() && !roots_.front().is_immediate()) {
+    for (const Value variable : roots_.front().pointers()) {
+      const Entry entry = is_barely_begun(variable) ? tables_.directory.find(variable) : kNoEntry;
+      if (entry != kNoEntry && variable.is_evaluated()) tables_.directory.clear(entry, Flag::Cached);
+    }
+  }
   yield_.frontier.bytes = 0;
   yield_.frontier.is_input = yield_.frontier.is_common = true;
   return roots_;
