@@ -131,7 +131,7 @@ void Pacing::plan_next_major(const Collection::Result& result, size_t old_before
   const size_t wanted =
       std::max({live_bytes / 2, less(times(kGrowth, live_bytes), result.hole_bytes), earn_room()});
   const size_t growth = std::max(least, std::min(wanted, less(limit_bytes_, live_bytes)));
-  threshold_bytes_ = live_bytes + growth;
+  threshold_bytes_ = live_bytes + stop_at_limit(growth);
   // New pages must be cleared, which can take as long as the copying.
   // The live data of a search in rounds goes up and down, so a past need is forgotten slowly.
   const size_t needed_bytes =
@@ -141,6 +141,17 @@ void Pacing::plan_next_major(const Collection::Result& result, size_t old_before
       std::min(limit_bytes_ / 2, std::max(peak_bytes, times(1 - kSmoothing, recent_peak_bytes_)));
   spare_bytes_ =
       std::max(kMinSpareBytes, std::max(needed_bytes, threads_ > 1 ? recent_peak_bytes_ : 0) - live_bytes);
+}
+
+// A peak over the limit must not pass between two major collections. But a heap that stays just under it
+// would then do little but collect.
+size_t Pacing::stop_at_limit(size_t growth_bytes) {
+  constexpr size_t kLimitPerStep = 128;
+  constexpr uint64_t kMostShortSteps = 16;
+  const size_t room_bytes = less(limit_bytes_, live_bytes_ + root_bytes_);
+  short_steps_ = room_bytes < growth_bytes ? short_steps_ + 1 : 0;
+  if (room_bytes == 0 || short_steps_ > kMostShortSteps) return growth_bytes;
+  return std::min(growth_bytes, std::max(room_bytes, limit_bytes_ / kLimitPerStep));
 }
 
 // A search in rounds has a heap of moderate size traced hundreds of times, whereas more pages are paid for

@@ -47,6 +47,7 @@ class Pacing {
   [[nodiscard]] OldSpace::InPlace what_stays(size_t old_bytes, bool has_helpers) const;
   [[nodiscard]] bool is_worth_tidying(size_t old_bytes) const;
   void plan_next_major(const Collection::Result& result, size_t old_before_bytes);
+  size_t stop_at_limit(size_t growth_bytes);
   size_t earn_room();
   void judge_survivors(const Tally& tally, bool is_major);
   void update_major_credit(size_t garbage_bytes);
@@ -68,7 +69,8 @@ class Pacing {
   size_t expected_bytes_ = 0;
   size_t recent_peak_bytes_ = 0;
   size_t major_credit_bytes_ = 0;
-  size_t traced_bytes_ = 0;  // By all major collections.
+  size_t traced_bytes_ = 0;   // By all major collections.
+  uint64_t short_steps_ = 0;  // In a row: those between major collections that would pass the limit.
   // These four are of the last major collection.
   size_t live_bytes_ = 0;
   size_t root_bytes_ = 0;
