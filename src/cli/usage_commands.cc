@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cli/commands.h"
+#include "cli/exit.h"
 #include "cli/format.h"
 #include "cli/streams.h"
 #include "store/client.h"
@@ -22,6 +23,8 @@ struct UsageOptions {
   bool json = false;
   bool once = false;
 };
+
+constexpr std::string_view kClearScreen = "\033[H\033[J";
 
 using Accounts = std::map<std::string, store::Usage::Account>;
 
@@ -86,22 +89,33 @@ void fit_to_terminal(std::span<Table> tables, size_t other_lines) {
     std::ranges::max_element(tables, {}, &Table::size)->pop_back();
 }
 
+void show_cluster(store::Client& client, bool redraws) {
+  const store::Usage found = client.usage(store::GetUsage::UNFINISHED);
+  std::array tables{users_table(found), running_table(found), nodes_table(client.nodes().nodes)};
+  if (redraws) {
+    fit_to_terminal(tables, found.is_incomplete() ? 1 : 0);
+    print(kClearScreen);
+  }
+  for (const Table& table : tables) {
+    print_table(table);
+    print("\n");
+  }
+  warn_if_incomplete(found);
+}
+
 void top(const UsageOptions& options) {
   store::Client client(options.cluster.load());
   const bool redraws = !options.once && isatty(STDOUT_FILENO) == 1;
-  for (;; std::this_thread::sleep_for(kRefreshInterval)) {
-    const store::Usage found = client.usage(store::GetUsage::UNFINISHED);
-    std::array tables{users_table(found), running_table(found), nodes_table(client.nodes().nodes)};
-    if (redraws) {
-      fit_to_terminal(tables, found.is_incomplete() ? 1 : 0);
-      print("\033[H\033[J");
+  show_cluster(client, redraws);
+  while (!options.once) {
+    std::this_thread::sleep_for(kRefreshInterval);
+    try {
+      show_cluster(client, redraws);
+    } catch (const store::StoreError& error) {
+      if (error.kind() != store::StoreError::Kind::kUnavailable) throw;
+      if (redraws) print(kClearScreen);
+      report(error);
     }
-    for (const Table& table : tables) {
-      print_table(table);
-      print("\n");
-    }
-    warn_if_incomplete(found);
-    if (options.once) return;
   }
 }
 

@@ -36,3 +36,13 @@ def test_top_says_when_its_list_may_lack_jobs(tmp_path):
         wait_for(lambda: "serving" in replicas.log(1), "the replica to serve")
         shown = replicas.call("top", "--once")
         assert shown.returncode == 0 and b"may be missing" in shown.stderr
+
+
+def test_top_sits_out_an_outage(tmp_path):
+    with replica_set(tmp_path) as replicas:
+        replicas.launch("top", "top")
+        wait_for(lambda: "USER" in replicas.log("top"), "the first tables")
+        replicas.stop(0, 1, 2)
+        wait_for(lambda: "lazuli: " in replicas.log("top"), "word of the outage")
+        replicas.up(0, 1, 2)
+        wait_for(lambda: "USER" in replicas.log("top").rpartition("lazuli: ")[2], "tables again")

@@ -51,6 +51,25 @@ TEST(Scheduling, SoDoesAShorterOne) { expect_first_solution_to_scale(258us); }
 
 TEST(Scheduling, AndAShorterOneStill) { KNOWN_BUG(expect_first_solution_to_scale(200us), "alone / 8"); }
 
+// The time on eight nodes, over that on one.
+double slowdown_of_grain(std::vector<std::string> arguments) {
+  const Program program = workload("grain", std::move(arguments));
+  Trial spread(program, 8, 20us);
+  const double time = seconds(spread.finish());
+  EXPECT_EQ(spread.answer(), program.evaluate());
+  return time / seconds(Trial(program, 1, 20us).finish());
+}
+
+TEST(Scheduling, AJobThatGainsNothingLosesUnderATenth) {
+  EXPECT_LT(slowdown_of_grain({"chain", "1000", "3000"}), 1.1);
+}
+
+TEST(Scheduling, SoDoesOneWithTinySparks) {
+  const double slowdown = slowdown_of_grain({"wavefront", "500", "1"});
+  EXPECT_LT(slowdown, 20);
+  KNOWN_BUG(EXPECT_LT(slowdown, 1.1), "slowdown");
+}
+
 // Every leaf runs for so long that it might be endless. A node that started one after another would hold
 // many at the end, which no other node can take.
 TEST(Scheduling, LongLeavesLeaveNoTail) {

@@ -130,10 +130,14 @@ SqliteTable::SqliteTable(const std::filesystem::path& file) : file_(file) {
     if (access(path.c_str(), R_OK | W_OK) != 0 && (errno == EACCES || errno == EPERM || errno == EROFS))
       throw DiskUnusable("cannot write to {}: {}", path, system_reason());
   }
+  // SQLite takes a name that starts with "file:" for a URI, and appends "-journal" to the name.
+  const std::string name = absolute(file).string();
+  if (std::ssize(name + "-journal") > sqlite3_vfs_find(replica_vfs())->mxPathname)
+    throw DiskUnusable("the path {} is too long for SQLite", name);
   sqlite3* opened = nullptr;
   errno = 0;
   const int code = sqlite3_open_v2(
-      file.c_str(), &opened, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, replica_vfs());
+      name.c_str(), &opened, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, replica_vfs());
   database_.reset(opened);
   check(code);
   if (sqlite3_db_readonly(opened, "main") != 0) throw DiskUnusable("cannot write to {}", file.string());
