@@ -171,9 +171,10 @@ Task<Reply> Replica::answer_user(const net::Peer& from, const net::Identity& ide
     case Request::kGetTrace:
       co_return co_await jobs_.trace(identity, request.get_trace());
     case Request::kRemove: {
-      const JobRecord job = co_await jobs_.remove(identity, request.remove());
-      for (const DataVersion& data : job.data()) co_await succeeds(data_.release(data));
-      if (job.user().empty()) co_await succeeds(data_.release_all());
+      const std::optional<JobRecord> job = co_await jobs_.remove(identity, request.remove());
+      if (!job) co_return reply_to_go_on();
+      for (const DataVersion& data : job->data()) co_await succeeds(data_.release(data));
+      if (job->user().empty()) co_await succeeds(data_.release_all());
       break;
     }
     case Request::kPush:

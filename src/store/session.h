@@ -52,7 +52,8 @@ class Session : public net::Process {
   Task<> remove(Hash job);
   Task<size_t> prune(Duration age);
   Task<> sweep_uploads(Duration age);
-  // For the requests that need nothing but a reply. It takes a change of a user through both of its steps.
+  // For the requests that need nothing but a reply. It takes a change of a user, or a deletion, through both
+  // of its steps.
   Task<Reply> ask(Request request);
 
  private:

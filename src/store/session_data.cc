@@ -67,6 +67,7 @@ Task<bool> Session::remove_data(std::string name, uint64_t version) {
   Request request;
   request.mutable_data()->set_list(name);
   request.mutable_data()->set_lists_pending(true);
+  request.mutable_data()->set_version_to_remove(version);
   const Reply listed = co_await ask(request);
   bool has_found = false;
   for (const DataVersion& data : listed.data_versions()) {

@@ -21,9 +21,9 @@ Duration timeout_for(const Request& request) {
 bool may_mend(const Request& request) { return request.has_commit() || request.data().has_put(); }
 
 bool is_change(const Request& request) {
-  return request.has_remove() || request.push().version() != 0 || request.add_user().serial() != 0 ||
-         request.revoke_user().serial() != 0 || request.data().has_remove() ||
-         request.data().put().version() != 0;
+  return request.remove().is_announced() || request.push().version() != 0 ||
+         request.add_user().serial() != 0 || request.revoke_user().serial() != 0 ||
+         request.data().has_remove() || request.data().put().version() != 0;
 }
 
 }  // namespace

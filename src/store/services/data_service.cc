@@ -34,7 +34,8 @@ Task<Reply> DataService::answer(const net::Identity& identity, const DataRequest
     case DataRequest::kFind:
       co_return reply_with(co_await attach(user, request.find(), /*inherits=*/false));
     case DataRequest::kList:
-      if (request.lists_pending()) co_return co_await list_to_remove(identity, request.list());
+      if (request.lists_pending())
+        co_return co_await list_to_remove(identity, request.list(), request.version_to_remove());
       co_return co_await list(identity, request.list());
     case DataRequest::kDiscard:
       co_await uploads_.withdraw(upload_folder(identity, request.discard()));
@@ -122,7 +123,8 @@ Task<Reply> DataService::list(const net::Identity& identity, std::string name) {
   co_return reply;
 }
 
-Task<Reply> DataService::list_to_remove(const net::Identity& identity, std::string name) {
+Task<Reply> DataService::list_to_remove(const net::Identity& identity, std::string name,
+                                        uint64_t only_version) {
   if (!identity.is_member() && identity.user != co_await owner_of(name))
     co_return co_await list(identity, name);
   Reply reply;
@@ -139,9 +141,14 @@ Task<Reply> DataService::list_to_remove(const net::Identity& identity, std::stri
   for (uint64_t version = 1;; ++version) {
     if (landed.contains(version)) continue;
     const std::optional<DataVersion> pending = co_await numbered(name, version);
-    if (!pending) co_return reply;
+    if (!pending) break;
     if (co_await uploads_.may_become(*pending)) *reply.add_data_versions() = *pending;
   }
+  for (const DataVersion& data : reply.data_versions()) {
+    if (data.name() == name && (only_version == 0 || data.version() == only_version))
+      co_await quorum_.write(announcement(Hash::from_bytes(data.folder())));
+  }
+  co_return reply;
 }
 
 Task<> DataService::remove(const net::Identity& identity, DataVersion wanted) {

@@ -9,8 +9,9 @@
 // The client asks for the number first, so a late copy of either request cannot land above a later put. A
 // sweep that finds an upload kept but not named finishes that. Note [Keepers] says how a version ends.
 //
-// A put is given the highest number that has landed or still may, if that has the same bytes and sharing. It
-// then takes that version through the remaining steps, and mends it from its own upload.
+// A put is given the highest number that has landed or still may, if that has the same bytes and sharing, and
+// nobody has set out to delete it: see Note [Announcing]. It then takes that version through the remaining
+// steps, and mends it from its own upload.
 //
 // Whatever must not be overtaken by a numbered upload decides that upload's fate: so does a deletion of the
 // name, and a change of the user. The put is admitted again once it has its number, and a change of the user
@@ -53,7 +54,8 @@ class DataService {
   Task<Entry> look_up(DataVersion wanted);
   Task<Reply> read(const net::Identity& identity, const DataRequest::Read& request);
   Task<Reply> list(const net::Identity& identity, std::string name);
-  Task<Reply> list_to_remove(const net::Identity& identity, std::string name);
+  // Also announces their deletion. Version 0 means all.
+  Task<Reply> list_to_remove(const net::Identity& identity, std::string name, uint64_t only_version);
   Task<> remove(const net::Identity& identity, DataVersion wanted);
   std::vector<DataVersion> unreleased();
 

@@ -90,7 +90,9 @@ Task<uint64_t> DataService::number(Reservation wanted) {
       if (co_await uploads_.may_become(*taken)) highest = taken;
       data.set_version(data.version() + 1);
     } else if (highest && is_equal(*highest, data)) {
-      co_return highest->version();
+      const DataVersion equal = std::exchange(highest, std::nullopt).value();
+      if (!co_await is_deletion_announced(quorum_, Hash::from_bytes(equal.folder()), {}))
+        co_return equal.version();
     } else {
       const Question question = question_of(data.name(), data.version());
       co_await decider_.decide(question, std::string(kReserved) + wanted.SerializeAsString());

@@ -42,6 +42,17 @@ Task<bool> has_tombstone(Quorum& quorum, Hash folder) {
   co_return !view.records.empty();
 }
 
+Record announcement(const Hash& folder) {
+  return make_record(key_of(Kind::kPromise, folder, Hash().view()), 0, {});
+}
+
+Task<bool> is_deletion_announced(Quorum& quorum, Hash folder,
+                                 google::protobuf::RepeatedField<uint64_t> witnesses) {
+  const View view = co_await quorum.read({announcement(folder).key(), key_of(Kind::kTombstone, folder)});
+  if (view.records.empty()) view.require_certain(witnesses);
+  co_return !view.records.empty();
+}
+
 Task<std::string> read_program(Quorum& quorum, const JobRecord& job) {
   if (!job.program().empty()) co_return job.program();
   std::optional<Record> stored =

@@ -415,7 +415,7 @@ Task<Reply> JobService::read_clocks(const Clock& client) {
   co_return reply;
 }
 
-Task<JobRecord> JobService::remove(const net::Identity& identity, const Remove& request) {
+Task<std::optional<JobRecord>> JobService::remove(const net::Identity& identity, const Remove& request) {
   const Hash id = Hash::from_bytes(request.job());
   // The records that are about to go need no second copy, for which there may be no room.
   JobView seen = co_await read_for(identity, id);
@@ -427,6 +427,15 @@ Task<JobRecord> JobService::remove(const net::Identity& identity, const Remove& 
   }
   if (!seen.job || !seen.outcome) seen = co_await look_up(identity, id);
   if (!seen.outcome) reject("job {} has not finished: cancel it first", id.hex());
+  if (!request.is_announced()) {
+    try {
+      co_await quorum_.write(announcement(id));
+    } catch (const StoreError&) {
+      // Only deleting makes room.
+      if (!seen.view.has_full_disk()) throw;
+    }
+    co_return std::nullopt;
+  }
   // The key stays, so that it is never taken for the start of another job's id.
   JobRecord remains;
   remains.set_user(seen.job.value().user());

@@ -36,8 +36,8 @@ class JobService {
   Task<Reply> submitted(const net::Identity& identity, Hash id);
   Task<Reply> trace(const net::Identity& identity, const JobId& wanted);
   Task<Reply> cancel(const net::Identity& identity, Hash id);
-  // Returns what the job was, unless an earlier try deleted it.
-  Task<JobRecord> remove(const net::Identity& identity, const Remove& request);
+  // Returns what the job was, unless an earlier try deleted it, or nothing if it has only announced that.
+  Task<std::optional<JobRecord>> remove(const net::Identity& identity, const Remove& request);
   // What `prune` judges ages by: see Note [Clocks].
   Task<Reply> read_clocks(const Clock& client);
 

@@ -221,6 +221,10 @@ Task<Reply> SubmitService::commit(const net::Identity& identity, const Commit& r
   if (seen.deleted) refuse_deleted(id);
   // A key that was used before may name a job that was deleted, and is older than the lives that answered.
   if (!request.first_use_of_key()) seen.view.require_certain(seen.job.value_or(JobRecord()).witnesses());
+  if (seen.outcome && seen.job) {
+    if (co_await is_deletion_announced(quorum_, id, seen.job->witnesses()))
+      refuse("job {} is being deleted: submit it with another --id", id.hex());
+  }
   const Hash upload = upload_folder(identity, request.input().folder());
   Mended mended = Mended::kLost;
   try {

@@ -1,6 +1,7 @@
 // Disks that hide records or go back without an error, and machines whose memory goes back.
 #include <gmock/gmock.h>
 
+#include "unit/store/data_world.h"
 #include "unit/store/nemesis.h"
 #include "unit/store/wiretap.h"
 
@@ -139,7 +140,10 @@ TEST(Damage, ADiskThatIsAheadOfItsNewsShowsAJobWholeOrDeleted) {
     const Hash job = save(world);
     for (size_t replica = 0; replica < kReplicas; ++replica) world.store.disk(replica).news_delay = 1s;
     const World::User other = world.connect();
-    world.spawn(other, other.session->remove(job));
+    Request request;
+    request.mutable_remove()->set_job(bytes_of(job));
+    request.mutable_remove()->set_is_announced(true);
+    world.spawn(other, quietly(other.session->ask(request)));
     world.network.run_for(500ms);
     if (lists) {
       EXPECT_TRUE(world.run(world.admin(), world.admin().session->list({})).jobs.empty());

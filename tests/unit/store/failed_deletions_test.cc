@@ -1,0 +1,49 @@
+// Deletions that exit 69, and land later: see Note [Announcing].
+#include "unit/store/data_world.h"
+
+namespace lazuli::store {
+namespace {
+
+// It fails, and its record of that kind is on no replica yet.
+Record hold_back(World& world, char kind, const std::function<void()>& remove) {
+  Record held;
+  tap_requests(world, [&](const net::Address&, const net::Message&, const Request& request) {
+    if (writes(request, kind)) held = request.write().records(0);
+    return !writes(request, kind);
+  });
+  EXPECT_THAT(exit_of(remove), testing::StartsWith("69"));
+  world.network.set_tap(nullptr);
+  return held;
+}
+
+TEST(FailedDeletions, OneDoesNotTakeALaterPutOfTheSameBytes) {
+  DataWorld world(1, 0);
+  world.put("t", "table");
+  world.network.run_for(1s);
+  const Record mark = hold_back(world, 'K', [&] { world.remove_data("t"); });
+  const DataVersion later = world.put("t", "table");
+  plant(world, mark);
+  world.sweep();
+  ASSERT_THAT(world.versions(), testing::ElementsAre(later.version()));
+  EXPECT_EQ(world.read(later), "table");
+}
+
+TEST(FailedDeletions, NorALaterSubmissionWithTheSameKey) {
+  DataWorld world(1, 1);
+  const Hash job = world.submit({.key = "k"});
+  world.wait(job);
+  hold_back(world, 'D', [&] { world.run(world.admin(), world.admin().session->remove(job)); });
+  EXPECT_THAT(exit_of([&] { world.submit({.key = "k"}); }), testing::HasSubstr("is being deleted"));
+  EXPECT_EQ(world.result(job), Toy().output());
+}
+
+TEST(FailedDeletions, ThatOfAnotherVersionLeavesAPutARepeat) {
+  DataWorld world(1, 0);
+  world.put("t", "old");
+  world.put("t", "new");
+  world.run(world.admin(), world.admin().session->remove_data("t", 1));
+  EXPECT_EQ(world.put("t", "new").version(), 2);
+}
+
+}  // namespace
+}  // namespace lazuli::store
