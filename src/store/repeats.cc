@@ -30,11 +30,17 @@ void set_key(Commit& commit, std::string_view key) {
   commit.set_is_origin_given(true);
 }
 
-void set_origin(Commit& commit, std::string_view user) {
+std::string origin_of(std::string_view user, const Commit& commit) {
   const auto is_pushed = [](const Source& source) { return source.version() != 0; };
-  if (commit.origin().empty() &&
-      (!commit.data().empty() || std::ranges::any_of(commit.program().sources(), is_pushed)))
-    commit.set_origin(content_of(user, commit).hex().substr(0, kOriginDigits));
+  if (commit.data().empty() && std::ranges::none_of(commit.program().sources(), is_pushed)) return {};
+  Hash content = content_of(user, commit);
+  for (const DataVersion& data : commit.data()) content = Hash::of(bytes_of(content) + data.hash());
+  return content.hex().substr(0, kOriginDigits);
+}
+
+std::vector<std::string> former_origins(std::string_view user, const Commit& commit) {
+  if (commit.data().empty()) return {std::string()};
+  return {std::string(), content_of(user, commit).hex().substr(0, kOriginDigits)};
 }
 
 std::string repeat_key(const Commit& commit) {
@@ -53,6 +59,10 @@ bool have_same_own_files(const Program& job, const Program& repeat) {
            if (now == nullptr) return then.version() != 0;
            return now->text() == then.text() || (now->version() != 0 && then.version() != 0);
          });
+}
+
+bool has_same_data(const JobRecord& job, const Commit& commit) {
+  return std::ranges::equal(job.data(), commit.data(), {}, &DataVersion::hash, &DataVersion::hash);
 }
 
 bool has_asked_versions(const JobRecord& job, const Commit& repeat) {

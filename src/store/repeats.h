@@ -21,13 +21,17 @@ namespace lazuli::store {
 
 // Takes the origin too, if the key carries one.
 void set_key(Commit& commit, std::string_view key);
-// For a commit that is otherwise complete. It leaves an origin that was given.
-void set_origin(Commit& commit, std::string_view user);
+// For a commit that is otherwise complete. Empty if it takes nothing from the store.
+std::string origin_of(std::string_view user, const Commit& commit);
+// Those that earlier releases gave it, the empty one too. They know data only by its number.
+std::vector<std::string> former_origins(std::string_view user, const Commit& commit);
 std::string repeat_key(const Commit& commit);
 
 const Source* find_source(const Program& program, std::string_view module);
 // The repeat may have further ones, which only newer pushed modules import.
 bool have_same_own_files(const Program& job, const Program& repeat);
+// After a restore, or the loss of two disks, a number may be given to other bytes.
+bool has_same_data(const JobRecord& job, const Commit& commit);
 // Whether it has every version that the repeat names, and data of just the same names.
 bool has_asked_versions(const JobRecord& job, const Commit& repeat);
 // Throws StoreError (kRefused).

@@ -66,7 +66,7 @@ class Session : public net::Process {
   Task<bool> prepare(const Submission& submission, Commit& commit);
   // Likewise, but it takes them from the job that the given origin names, if that exists.
   Task<bool> prepare_repeat(const Submission& submission, std::string user, Commit& commit);
-  Task<bool> has_existed(Hash job);
+  Task<bool> has_been_submitted(std::string user, const Commit& commit);
   Task<> choose_origin(std::string user, Commit& commit);
   Task<> send_commit(Request request, Hash job);
   Task<> fetch_chunk(Hash job, ChunkWriter::Stream stream, uint64_t index, Future<Reply> reply);

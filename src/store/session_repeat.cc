@@ -39,28 +39,37 @@ Task<bool> Session::prepare_repeat(const Submission& submission, std::string use
   if (!own.empty() && submission.find_modules) submission.find_modules(own, *commit.mutable_program());
   if (!have_same_own_files(program, commit.program())) refuse_other_work(id);
   *commit.mutable_program() = program;
+  const bool is_data_newest = has_same_data(job, commit);
   *commit.mutable_data() = job.data();
-  receipt_.is_outdated = refusal || content_of(user, commit) != newest;
+  receipt_.is_outdated = refusal || !is_data_newest || content_of(user, commit) != newest;
   if (!receipt_.is_outdated) co_return uses_input;
   *request.mutable_prepare()->mutable_program() = program;
   co_return (co_await ask(request)).uses_input();
 }
 
-Task<bool> Session::has_existed(Hash job) {
+Task<bool> Session::has_been_submitted(std::string user, const Commit& commit) {
+  const Hash id = job_id(user, commit);
+  Request request;
+  request.mutable_get_job()->set_job(bytes_of(id));
   try {
-    co_await status(job);
+    co_return has_same_data((co_await ask(request)).job(), commit);
   } catch (const StoreError& error) {
-    if (error.what() == no_such_job_message(job.hex())) co_return false;
-    if (error.what() != deleted_job_message(job)) throw;
+    if (error.what() == no_such_job_message(id.hex())) co_return false;
+    if (error.what() != deleted_job_message(id)) throw;
   }
   co_return true;
 }
 
 Task<> Session::choose_origin(std::string user, Commit& commit) {
-  set_origin(commit, user);
-  if (commit.origin().empty() || commit.is_origin_given() || commit.first_use_of_key()) co_return;
-  // Jobs from before release 0.5.0 have none.
-  if (co_await has_existed(content_of(user, commit))) commit.clear_origin();
+  if (commit.is_origin_given()) co_return;
+  const std::string origin = origin_of(user, commit);
+  if (!origin.empty() && !commit.first_use_of_key()) {
+    for (const std::string& former : former_origins(user, commit)) {
+      commit.set_origin(former);
+      if (co_await has_been_submitted(user, commit)) co_return;
+    }
+  }
+  commit.set_origin(origin);
 }
 
 }  // namespace lazuli::store

@@ -163,6 +163,8 @@ Task<JobRecord> SubmitService::create(const net::Identity& identity, const Commi
     job.set_user_serial((co_await read_user(quorum_, job.user())).user.serial());
   for (const DataVersion& data : request.data())
     *job.add_data() = co_await data_.attach(job.user(), data, !request.resumes().empty());
+  if (!has_same_data(job, request))
+    refuse("the job's data has been lost, and its number given to other bytes");
   // Records spread one by one, so a program written beside the job's record could be lost without it.
   if (std::string program = request.program().SerializeAsString(); program.size() <= kMaxTailBytes) {
     job.set_program(std::move(program));
@@ -249,7 +251,9 @@ Task<Reply> SubmitService::commit(const net::Identity& identity, const Commit& r
   }
   Reply reply;
   reply.set_is_repeat(job.input().folder() != upload.view());
-  reply.set_is_outdated(!request.origin().empty() && job.content() != content_of(job.user(), request).view());
+  reply.set_is_outdated(
+      !has_same_data(job, request) ||
+      (!request.origin().empty() && job.content() != content_of(job.user(), request).view()));
   if (request.is_origin_given() ? !has_asked_versions(job, request) : reply.is_outdated())
     refuse_other_work(id);
   if (reply.is_outdated()) co_await require_same_work(id, job, request);

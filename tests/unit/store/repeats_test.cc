@@ -184,7 +184,30 @@ TEST_F(AfterLostContact, APushMayChangeWhichFilesAndInputTheProgramUses) {
   expect_other_work(toy);
 }
 
-TEST(Repeats, AJobWithoutAnOriginIsFoundByItsKey) {
+TEST(Repeats, OtherBytesUnderTheNumberOfLostDataMakeANewJob) {
+  DataWorld world(1, 1);
+  Submission submission = Toy{.key = "k"}.submission();
+  submission.data["t"] = 0;
+  const auto submit = [&] { return world.run(world.admin(), world.admin().session->submit(submission, "")); };
+  world.store.kill(2);
+  world.network.run_for(3s);
+  world.put("t", "old");
+  const Hash old = submit();
+  world.wait(old);
+  world.network.run_for(1s);
+  world.restart_all([&](size_t replica) {
+    if (replica != 2) world.store.disk(replica).wipe();
+  });
+  ASSERT_EQ(world.status(old).state(), SAVED);
+  const DataVersion fresh = world.put("t", "new");
+  ASSERT_EQ(fresh.version(), 1);
+  EXPECT_EQ(world.wait(submit()).data(0).hash(), fresh.hash());
+}
+
+class FormerOrigins : public testing::TestWithParam<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Digits, FormerOrigins, testing::Values(0, 24));
+
+TEST_P(FormerOrigins, AJobOfAnEarlierReleaseIsFoundByItsKey) {
   DataWorld world;
   Submission submission = Toy{.key = "k"}.submission();
   submission.data["t"] = 0;
@@ -194,6 +217,7 @@ TEST(Repeats, AJobWithoutAnOriginIsFoundByItsKey) {
   commit.mutable_arguments()->Assign(submission.arguments.begin(), submission.arguments.end());
   commit.set_key("k");
   *commit.add_data() = world.put("t", "one");
+  commit.set_origin(content_of(kOperator, commit).hex().substr(0, GetParam()));
   ask(world, request);
   world.run(world.admin(), world.admin().session->submit(submission, ""));
   EXPECT_THAT(world.jobs(), SizeIs(1));
