@@ -1,5 +1,7 @@
 #include "store/services/witness_service.h"
 
+#include <spdlog/spdlog.h>
+
 #include "store/services/user_records.h"
 #include "store/testimonies.h"
 
@@ -9,6 +11,8 @@ namespace {
 constexpr uint64_t kMaxCopiedBytes = 4 * kChunkBytes;
 constexpr size_t kSpareWitnesses = 3;
 constexpr Duration kPatience = 1s;
+// A sound third replica is seldom further behind.
+constexpr Duration kUsualLag = 20ms;
 
 // The result, or else what the job needs to make it again: see Note [Taking back].
 std::vector<std::string> bulky_keys(const JobRecord& job, const Manifest& result) {
@@ -25,9 +29,21 @@ std::vector<std::string> bulky_keys(const JobRecord& job, const Manifest& result
 
 }  // namespace
 
+// One that counts as up may be silent, or full.
+Task<bool> WitnessService::is_on_all(std::string key) {
+  for (bool has_waited = false; !quorum_.lacks_third(); has_waited = true) {
+    const View view = co_await quorum_.read_from_all({key});
+    if (view.held.size() < kReplicas) break;
+    if (std::ranges::none_of(view.held, [](const auto& held) { return held.empty(); })) co_return true;
+    if (has_waited) break;
+    co_await rpc_.executor().sleep(kUsualLag);
+  }
+  co_return false;
+}
+
 Task<Reply> WitnessService::copy_of(Hash job) {
   Reply reply;
-  if (!quorum_.lacks_third()) co_return reply;
+  if (co_await is_on_all(key_of(Kind::kOutcome, job))) co_return reply;
   const JobView seen = co_await read_job(quorum_, job);
   if (!seen.job || !seen.outcome) co_return reply;
   // They are given back in this order, so that the job does not run again.
@@ -46,7 +62,18 @@ Task<> WitnessService::tell(std::vector<net::Peer> nodes, Request request) {
 }
 
 Task<> WitnessService::tell_deletion(std::vector<Record> tombstones, const JobView& seen) {
-  if (!quorum_.lacks_third()) co_return;
+  Task<> telling = tell_unless_on_all(std::move(tombstones), seen);
+  // Otherwise it is unlikely that a node has a copy of the job, and the client need not wait.
+  if (quorum_.lacks_third() || seen.view.has_full_disk()) co_return co_await telling;
+  rpc_.executor().spawn(std::move(telling));
+}
+
+Task<> WitnessService::tell_unless_on_all(std::vector<Record> tombstones, JobView seen) {
+  try {
+    if (co_await is_on_all(tombstones.front().key())) co_return;
+  } catch (const StoreError& error) {
+    spdlog::debug("{}", error.what());
+  }
   const Hash job = folder_of(tombstones.front().key());
   Request request;
   request.mutable_keep()->set_subject(bytes_of(job));

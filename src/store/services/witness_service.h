@@ -22,6 +22,8 @@ class WitnessService {
   Task<Reply> hear(const Testimony& testimony);
 
  private:
+  Task<bool> is_on_all(std::string key);
+  Task<> tell_unless_on_all(std::vector<Record> tombstones, JobView seen);
   Task<> tell(std::vector<net::Peer> nodes, Request request);
   Task<Reply> hear_of_job(const Testimony& testimony);
   Task<Reply> hear_of_credential(const Record& end);

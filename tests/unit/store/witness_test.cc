@@ -118,6 +118,21 @@ TEST_F(Witnesses, ResultsOfAnySizeOutliveBothDisksAndARestartOfTheirNode) {
   EXPECT_TRUE(fs::is_empty(folder / "0"));
 }
 
+TEST_F(Witnesses, AThirdReplicaThatIsFullOrHasJustGoneSilentIsAwayToo) {
+  for (const bool is_full : {true, false}) {
+    world.store.disk(2).room = SimDisk::Room::kFull;
+    if (!is_full) world.store.power_off(2);
+    const std::array jobs{save(), save()};
+    remove(jobs[1]);
+    world.network.run_for(500ms);
+    world.store.kill(2);
+    world.store.disk(2).room = SimDisk::Room::kPlenty;
+    lose_both_disks();
+    EXPECT_EQ(world.result(jobs[0]), Toy().output());
+    expect_deleted(jobs[1]);
+  }
+}
+
 TEST_F(Witnesses, ANodeWithoutADiskHasALargeOneMadeAgain) {
   replace_file(folder / "0", "no folder");
   send_third_away();
