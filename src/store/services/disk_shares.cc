@@ -105,8 +105,14 @@ void DiskShares::count(const Record& summary) {
   Folder& folder = folders_[id];
   if (folder.owner == nullptr) set_owner(folder, owner_named_by(summary));
   const uint64_t bytes = summary.value_bytes() + kRecordOverheadBytes;
-  folder.bytes += bytes;
-  if (folder.owner != nullptr) folder.owner->second += bytes;
+  uint64_t replaced_bytes = 0;
+  if (const Kind kind = kind_of(summary.key()); summary.key() == key_of(kind, id)) {
+    auto counted = std::ranges::find(folder.replaceable, kind, &std::pair<Kind, uint32_t>::first);
+    if (counted == folder.replaceable.end()) counted = folder.replaceable.emplace(counted, kind, 0);
+    replaced_bytes = std::exchange(counted->second, bytes);
+  }
+  folder.bytes += bytes - replaced_bytes;
+  if (folder.owner != nullptr) folder.owner->second += bytes - replaced_bytes;
 }
 
 void DiskShares::set_owner(Folder& folder, const std::string& user) {

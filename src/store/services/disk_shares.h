@@ -35,6 +35,8 @@ class DiskShares {
   struct Folder {
     Account* owner = nullptr;
     uint64_t bytes = 0;
+    // What is counted for each record without a suffix, since another may replace it.
+    std::vector<std::pair<Kind, uint32_t>> replaceable;
   };
 
   Task<> follow();
