@@ -140,6 +140,9 @@ Task<Reply> Replica::answer_user(const net::Peer& from, const net::Identity& ide
       break;
     case Request::kCommit:
       co_return co_await commit(identity, request.commit());
+    case Request::kFinishCommit:
+      co_return co_await submissions_.finish_commit(identity,
+                                                    Hash::from_bytes(request.finish_commit().job()));
     case Request::kReadClocks:
       co_return co_await jobs_.read_clocks(request.read_clocks());
     case Request::kSweepUploads:

@@ -17,6 +17,10 @@ Task<bool> Session::prepare_repeat(const Submission& submission, std::string use
   }
   const Hash id = job_id(user, commit);
   Request request;
+  request.mutable_finish_commit()->set_job(bytes_of(id));
+  bool may_yet_start = false;
+  // Otherwise this try's own commit settles it.
+  if (refusal) may_yet_start = (co_await ask(request)).incomplete();
   request.mutable_get_job()->set_job(bytes_of(id));
   JobRecord job;
   try {
@@ -24,6 +28,13 @@ Task<bool> Session::prepare_repeat(const Submission& submission, std::string use
   } catch (const StoreError& error) {
     const bool is_deleted = error.what() == deleted_job_message(id);
     if (is_deleted ? refusal != nullptr : error.what() != no_such_job_message(id.hex())) throw;
+    if (may_yet_start) {
+      throw StoreError(
+          StoreError::Kind::kUnknown,
+          fmt::format(
+              "only a replica that is away can say whether job {} will run: repeat the command with --id {}",
+              id.hex(), repeat_key(commit)));
+    }
     if (refusal) std::rethrow_exception(refusal);
     co_return uses_input;
   }

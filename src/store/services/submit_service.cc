@@ -260,6 +260,18 @@ Task<Reply> SubmitService::commit(const net::Identity& identity, const Commit& r
   co_return reply;
 }
 
+Task<Reply> SubmitService::finish_commit(const net::Identity& identity, Hash id) {
+  const View view = co_await quorum_.read_from_all({key_of(Kind::kJobProposal, id)});
+  const auto proposal = view.get<JobRecord>(Kind::kJobProposal, id);
+  Reply reply;
+  if (proposal && (identity.is_member() || identity.user == proposal->user())) {
+    co_await uploads_.finish_commit(id, *proposal);
+  } else {
+    reply.set_incomplete(view.held.size() < kReplicas);
+  }
+  co_return reply;
+}
+
 Task<> SubmitService::discard_upload(const net::Identity& identity, std::string_view nonce) {
   return uploads_.discard(upload_folder(identity, nonce));
 }

@@ -49,6 +49,7 @@ class SubmitService {
   Task<> put_input(const net::Identity& identity, PutChunk& request);
   // The request has passed check_limits.
   Task<Reply> commit(const net::Identity& identity, const Commit& request);
+  Task<Reply> finish_commit(const net::Identity& identity, Hash id);
   [[nodiscard]] Reply list_unfinished(const std::string& user) const;
   // For a submission that will not be committed.
   Task<> discard_upload(const net::Identity& identity, std::string_view nonce);

@@ -104,6 +104,27 @@ TEST_F(AfterLostContact, OrDeleted) {
   EXPECT_TRUE(receipt().is_outdated);
 }
 
+TEST_F(AfterLostContact, ARepeatThatNoLongerCompilesFinishesWhatWasProposed) {
+  const std::string key = lose_contact_at('J');
+  world.compile = [](const Program& program) {
+    Bundle bundle = toy_compile(program);
+    if (says(bundle.blocks(0), "plain;renamed")) bundle.set_error("not in scope");
+    return bundle;
+  };
+  push("renamed");
+  EXPECT_THAT(world.finish(submit({.key = key})), testing::StartsWith("plain;one;"));
+}
+
+TEST_F(AfterLostContact, OneIsRefusedOnlyOnceNoReplicaCanHoldAProposal) {
+  const std::string key = lose_contact_at('R');
+  world.remove_data("t");
+  world.store.kill(2);
+  EXPECT_THAT(exit_of([&] { submit({.key = key}); }), testing::StartsWith("75: "));
+  world.store.start(2);
+  world.network.run_for(2s);
+  EXPECT_EQ(exit_of([&] { submit({.key = key}); }), "1: there is no data t");
+}
+
 TEST_F(AfterLostContact, ThePlainKeyRunsTheNewestCode) {
   const Hash old = submit({.key = "k"});
   EXPECT_EQ(submit({.key = "k"}), old);
