@@ -16,8 +16,21 @@ them at once, which stays. That was not timed again. At 170 words on 4x1, on a c
 
 **Tests.** `tests/simulation/overruns_test.cc`, and 1,000 seeds of `charts hot` without faults. The first fails for the second cause. No test pins the first cause: at ee960445, seed 771 passes once the sparing alone is taken out, but seeds have changed since.
 
+## A thunk that a search waits for
+
+Also K32. A thunk without a path finished on two nodes if an attempt of `minimise` needed it. There were three causes.
+
+| Cause | Fix |
+| --- | --- |
+| The waits for it were not followed from an attempt to its attempter | They are |
+| A task that awaited a verdict could not be split | Its attempt is overdue at once, which a search must always expect |
+| An overdue attempt that had entered the thunk went on, since another task had been waiting for it | It sleeps once those that need the thunk have been set aside |
+
+It costs such a search one dive, if it has to go on after all. The test is `Overruns.SoDoesAThunkThatASearchWaitsFor`. On real nodes, `TwiceInTrie.hs searched` finished it once in 43 jobs of 43.
+
 ## Still open
 
 | Case | What is left | What a fix needs | Test that is expected to fail |
 | --- | --- | --- | --- |
-| K32 | A thunk with no path, or whose path is found too late, has no home to ask. One that waits for an attempt, a joint, and an overrun in a cycle cannot be set aside | A name for what only thunks reach, and a way to split a stack that awaits a verdict. Not tried | `tests/cluster/open/test_evaluated_twice.py` |
+| K32 | A thunk with no path, or whose path is found too late, has no home to ask. A joint and an overrun in a cycle cannot be set aside | A name for what only thunks reach. Not tried | None |
+| K32 | `duplicate_evaluations` does not count a cheap thunk that each node evaluates, as it may | A name for every thunk that grows from a copy, sent to one place. The counter would then not be 0 without a fault, as the manual and the campaign require. Not tried | `test_so_is_a_cheap_one` |

@@ -43,12 +43,14 @@ class Host {
   virtual void speculate(Value /*thunk*/, const std::shared_ptr<machine::Goals>& /*goals*/) {}
   // Likewise, but other nodes stand idle until it ends or sleeps.
   virtual void prepare(Value /*thunk*/, const std::shared_ptr<machine::Goals>& /*goals*/) {}
-  // The task was blocked, and Machine::detach has taken that wait from it.
+  // The task was blocked or attempting, and Machine::detach has taken that wait from it.
   virtual void end_wait(machine::TaskId /*task*/) {}
   // The attempt that a task waits for. See Note [Attempts].
   virtual std::optional<machine::TaskId> attempt_of(machine::TaskId /*task*/) { return std::nullopt; }
   // That attempt, which is blocked, waits for its own attempter.
   virtual void give_up_stuck(machine::TaskId /*attempt*/) {}
+  // If it is an attempt that has been given up, it now runs only while something urgent waits for it.
+  virtual void rest_if_overdue(machine::TaskId /*task*/) {}
 };
 
 struct Options {

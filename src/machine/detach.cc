@@ -12,8 +12,8 @@ namespace lazuli::machine {
 std::optional<Machine::Detached> Machine::detach(TaskId id, Value blackhole) {
   Task& outer = tasks_[id];
   const Task::State state = outer.state;
-  if ((state != Task::State::Yielded && state != Task::State::Blocked) || outer.operation ||
-      is_joint(blackhole))
+  if ((state != Task::State::Yielded && state != Task::State::Blocked && state != Task::State::Attempting) ||
+      outer.operation || is_joint(blackhole))
     return std::nullopt;
   const TaskId inner_id = spawn(outer.value);
   Task& inner = tasks_[inner_id];

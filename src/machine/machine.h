@@ -122,7 +122,8 @@ class Machine : private heap::Roots {
   void pass_on_hoard(TaskId from, TaskId to);
   // Takes the evaluation of one of its blackholes away from a task that has stopped, and gives it to a new
   // task, which would update a new blackhole. The old one is left as try_claim() leaves a thunk, and the old
-  // task goes on by entering it. Gives nothing if the task has no frame for it.
+  // task goes on by entering it. An attempt that it waited for is overdue to the new one. Gives nothing if
+  // the task has no frame for it.
   struct Detached {
     TaskId task;
     Value blackhole;

@@ -48,7 +48,7 @@ struct alignas(64) Task {
     Blocked,     // On `value`.
     NeedsInput,  // `value.payload()` is the chunk.
     Allocating,  // It has yielded before `allocation`, whose operand is `value`.
-    Attempting,  // Until it runs again. Its verdict replaces `value`, so it cannot be split.
+    Attempting,  // Until it runs again. Its verdict replaces `value`, which is at first "overdue".
     Failed,      // With `value`. The record stays while any of its blackholes does.
     Abandoned,
   };

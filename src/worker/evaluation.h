@@ -129,6 +129,7 @@ class Evaluation : public Work,
     return scheduler_.tasks().attempt_of(task);
   }
   void give_up_stuck(machine::TaskId attempt) override { scheduler_.tasks().give_up_stuck(attempt); }
+  void rest_if_overdue(machine::TaskId task) override { scheduler_.tasks().rest_if_overdue(task); }
 
   void on_blocked(Value remote, bool demanded, uint64_t task) override;
   void on_woken(uint64_t token) override;

@@ -8,8 +8,9 @@ namespace lazuli::simulation {
 namespace {
 
 // The cell takes 20 ms.
-int runs_that_finish_it_twice(Duration delay) {
-  const Program program = Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/Cell.hs", {"32000"});
+Program cell() { return Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/Cell.hs", {"32000"}); }
+
+int runs_that_finish_it_twice(const Program& program, Duration delay) {
   const Answer answer = program.evaluate();
   spdlog::set_level(spdlog::level::off);
   int count = 0;
@@ -30,9 +31,14 @@ int runs_that_finish_it_twice(Duration delay) {
   return count;
 }
 
-TEST(Overruns, ACellOfAFewRoundTripsFinishesOnce) { EXPECT_EQ(runs_that_finish_it_twice(4ms), 0); }
+TEST(Overruns, ACellOfAFewRoundTripsFinishesOnce) { EXPECT_EQ(runs_that_finish_it_twice(cell(), 4ms), 0); }
 
-TEST(Overruns, SoDoesOneOfMany) { EXPECT_EQ(runs_that_finish_it_twice(200us), 0); }
+TEST(Overruns, SoDoesOneOfMany) { EXPECT_EQ(runs_that_finish_it_twice(cell(), 200us), 0); }
+
+TEST(Overruns, SoDoesAThunkThatASearchWaitsFor) {
+  const Program program = Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/Searched.hs", {});
+  for (const Duration delay : {200us, 1000us}) EXPECT_EQ(runs_that_finish_it_twice(program, delay), 0);
+}
 
 }  // namespace
 }  // namespace lazuli::simulation

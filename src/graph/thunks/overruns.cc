@@ -27,8 +27,12 @@ bool is_under_way(Value thunk) { return !thunk.is_evaluated() && thunk.header().
 // Whether it is still being evaluated, in a frame of its own.
 bool can_overrun(Value thunk) { return is_under_way(thunk) && !machine::is_joint(thunk); }
 
+bool is_waiting(const machine::Task& task) {
+  return task.state == State::Blocked || task.state == State::Attempting;
+}
+
 bool can_give_up(const machine::Task& task) {
-  return (task.state == State::Blocked || task.state == State::Yielded) && !task.operation;
+  return (is_waiting(task) || task.state == State::Yielded) && !task.operation;
 }
 
 }  // namespace
@@ -114,6 +118,8 @@ void Overruns::examine(Suspect& suspect) {
       suspect.stage = Stage::kNameless;
     } else {
       suspect.stage = suspect.stage <= Stage::kNameless ? Stage::kCutOff : Stage::kDuplicate;
+      // An overdue attempt goes on if any task was waiting for it, as those that are set aside were.
+      tables_.host.rest_if_overdue(suspect.thunk.header().task());
     }
   }
   spdlog::debug("{}: a thunk has overrun for {} us, and {}", tables_.options.self.address.str(),
@@ -143,17 +149,19 @@ Overruns::Dependents Overruns::find_dependents(Value thunk, const GrownNames& na
                                                size_t most_frames) const {
   const machine::Machine& machine = tables_.machine;
   absl::flat_hash_map<uint64_t, std::vector<machine::TaskId>> waiters;
+  absl::flat_hash_map<machine::TaskId, machine::TaskId> attempters;
   const machine::TaskId owner = thunk.header().task();
   for (machine::TaskId id = 0; id < machine.task_ids(); ++id) {
     if (id != owner && machine.task(id).state == State::Blocked)
       waiters[machine.awaited(id).value_or(Value{}).bits].push_back(id);
+    if (const std::optional<machine::TaskId> attempt = tables_.host.attempt_of(id)) attempters[*attempt] = id;
   }
   Dependents dependents;
   bool is_outside = false;  // Of the thunk itself.
   for (std::vector<machine::TaskId> tasks{owner}; !tasks.empty();) {
-    const machine::Task& task = machine.task(tasks.back());
+    const machine::TaskId task = tasks.back();
     tasks.pop_back();
-    task.stack.for_each_thunk(most_frames, [&](Value outer, uint32_t return_address) {
+    const auto passes = [&](Value outer, uint32_t return_address) {
       is_outside = is_outside || outer == thunk;
       const std::optional<CodeNumber> code = code_at(return_address);
       if (!is_outside || !code || !is_under_way(outer)) return true;
@@ -169,7 +177,13 @@ Overruns::Dependents Overruns::find_dependents(Value thunk, const GrownNames& na
       if (const auto found = waiters.extract(outer.bits))
         tasks.insert(tasks.end(), found.mapped().begin(), found.mapped().end());
       return true;
+    };
+    bool has_passed_all = true;
+    machine.task(task).stack.for_each_thunk(most_frames, [&](Value outer, uint32_t return_address) {
+      return has_passed_all = passes(outer, return_address);
     });
+    if (const auto attempter = attempters.extract(task); attempter && has_passed_all)
+      tasks.push_back(attempter.mapped());
   }
   return dependents;
 }
@@ -181,12 +195,12 @@ bool Overruns::can_stop(Value thunk) const {
 std::optional<Value> Overruns::set_aside(Value thunk) {
   machine::Machine& machine = tables_.machine;
   const machine::TaskId task = thunk.header().task();
-  const bool was_blocked = machine.task(task).state == State::Blocked;
+  const bool was_waiting = is_waiting(machine.task(task));
   const std::optional<machine::Machine::Detached> begun = machine.detach(task, thunk);
   if (!begun) return std::nullopt;
   machine.set_weak(begun->task, true);
   tables_.host.park(begun->task);
-  if (was_blocked) tables_.host.end_wait(task);
+  if (was_waiting) tables_.host.end_wait(task);
   ++tables_.counters.abandoned_copies;
   return begun->blackhole;
 }

@@ -124,6 +124,12 @@ void Tasks::give_up_stuck(machine::TaskId attempt) {
     give_up(*task, machine::kAttemptStuck);
 }
 
+void Tasks::rest_if_overdue(machine::TaskId id) {
+  TaskRecord* task = find(id);
+  if (task != nullptr && task->may_sleep && task->attempter == nullptr && task->aside == Aside::kNo)
+    set_aside(*task, Aside::kDormant);
+}
+
 void Tasks::give_up_overdue(Time now) {
   if (now < next_overdue()) return;
   const std::scoped_lock guard(lock_);

@@ -211,6 +211,7 @@ void Tasks::end_wait(machine::TaskId id) {
   const std::scoped_lock guard(lock_);
   TaskRecord* task = find(id);
   if (task == nullptr || task->state != State::kBlocked) return;
+  if (task->attempt != nullptr) return give_up(*task->attempt, machine::kAttemptOverdue);
   detach(*task);
   ++task->interruptions;
   enqueue(*task, /*is_fresh=*/true);

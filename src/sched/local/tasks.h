@@ -208,6 +208,7 @@ class Tasks {
   // As in graph::Host.
   [[nodiscard]] std::optional<machine::TaskId> attempt_of(machine::TaskId id) const;
   void give_up_stuck(machine::TaskId attempt);
+  void rest_if_overdue(machine::TaskId id);
   // After a major collection.
   void drop_abandoned();
   void wake_readers_of_input();

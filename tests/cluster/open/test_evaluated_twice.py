@@ -24,12 +24,6 @@ def test_an_expensive_thunk_finishes_once(finishes, mode):
     assert count == 1
 
 
-@known_bug("a thunk that waits for an attempt cannot be set aside")
-def test_so_does_one_that_a_search_waits_for(finishes):
-    for _ in TRIES:
-        test_an_expensive_thunk_finishes_once(finishes, "searched")
-
-
 def test_a_thunk_that_finishes_twice_is_counted(finishes, mode="searched"):
     count, stats = finishes(mode)
     assert count == 1 or stats["duplicate_evaluations"] > 0
