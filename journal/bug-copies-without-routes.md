@@ -1,13 +1,21 @@
-# A death restarts a job whose root has copies of thunks over data that it had dropped
+# A death restarted a job whose root had copies of thunks
 
-No case. A lead from the core's tester, a model. **It is open.** No result changes.
+Case: K38. A lead from the core's tester, a model. **A part of it is open.** No result changes.
 
-**How it shows.** In an exchange of closures between shards on four nodes, 6 of about 185 deaths of a node other than the root started the job again.
+**How it showed.** In an exchange of closures between shards on four nodes, 6 of about 185 deaths of a node other than the root started the job again.
 
-**Cause.** A thunk's variables have no route, so the root is sent a copy only if it has nearly all that they reach. But the sender counts whatever the root once had.
-What it has dropped since becomes a placeholder that only the sender can answer. Both restarts that were traced began with such a placeholder.
+**Causes.** A thunk's variables have no route, so the root is sent a copy only if it has all that they reach, but for a few objects. That failed in two ways.
 
-**Tried.** The sender cannot know what has been dropped, so the root was sent no copy at all. The test's program then never restarted, but took a round trip for each of its 2,000 thunks, with no fault too.
-That is worse than a restart after a death, and was undone. Fetching such placeholders at once would bring back all that the root had dropped, needed or not, and was not built.
+- The packet could be full before those few objects. They became placeholders that only the sender could answer. That was what the test on real processes had shown.
+- The sender counts whatever the root once had, and the root may have dropped it. Both restarts that were traced began so.
 
-**Test.** `test_a_death_does_not_restart_a_job_whose_root_has_copies_of_thunks`, which is expected to fail.
+**Fix.** The few objects go along, even in a full packet. And the root remembers the addresses of what only its recipes still reach, which is a spark's input while any of its result is on another node.
+A placeholder for one has that value as its route.
+
+**Tried.** The root was sent no copy at all. The test's program then never restarted, but took a round trip for each of its 2,000 thunks, with no fault too.
+
+**Cost.** A packet for the root can pass its budget by 64 objects for each copy in it. The root keeps 24 bytes or so for each such address.
+
+**Open.** Data that the root has fetched and dropped is in no recipe. It would have to keep a route for all that it ever read.
+
+**Tests.** `tests/cluster/test_deaths_of_borrowers.py`, and `DroppedInputs.*`, of which `SoDoesOneThatNoRecipeKeeps` is expected to fail.

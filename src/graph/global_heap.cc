@@ -451,6 +451,7 @@ bool GlobalHeap::bale(const std::function<std::optional<machine::BalingPlan>()>&
            !spared.contains(value.bits) && !tables.has_recipe(value);
   });
   tables.regions.origins().forget_own();
+  tables.dropped_inputs.clear();
   // An overrun could not find its name through a bale.
   constexpr int64_t kLimitPerGrownObject = 2048;
   const auto most_objects = static_cast<int64_t>(tables.heap.limit_bytes()) / kLimitPerGrownObject;
@@ -522,10 +523,10 @@ uint64_t GlobalHeap::count_reruns() {
 
 size_t GlobalHeap::table_bytes() const {
   const Tables& tables = parts_->tables;
-  const size_t bytes = tables.directory.bytes() + tables.placeholders.bytes() +
-                       tables.copies.size() * sizeof(Placeholder) +
-                       tables.thunks.size() * sizeof(ThunkCopies::Copy) + tables.holds.bytes() +
-                       tables.routes.bytes() + tables.findings.bytes() + tables.regions.bytes();
+  const size_t bytes =
+      tables.directory.bytes() + tables.placeholders.bytes() + tables.copies.size() * sizeof(Placeholder) +
+      tables.thunks.size() * sizeof(ThunkCopies::Copy) + tables.holds.bytes() + tables.routes.bytes() +
+      tables.dropped_inputs.bytes() + tables.findings.bytes() + tables.regions.bytes();
   // Even tables that are nearly empty take their first blocks.
   constexpr size_t kFixedBytes = size_t{1} << 20;
   return bytes - std::min(bytes, kFixedBytes);

@@ -14,6 +14,7 @@
 #include "graph/host.h"
 #include "graph/links.h"
 #include "graph/regions/regions.h"
+#include "graph/repair/dropped_inputs.h"
 #include "graph/repair/reruns.h"
 #include "graph/repair/routes.h"
 #include "graph/tables/directory.h"
@@ -86,6 +87,7 @@ struct Tables {
   Holds holds{directory};
   Routes routes{heap};
   Reruns reruns;
+  DroppedInputs dropped_inputs;
   Placeholders placeholders{machine, links, counters};
   Copies copies{heap, placeholders};
   Findings findings{*this};

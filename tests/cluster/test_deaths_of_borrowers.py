@@ -25,3 +25,7 @@ def assert_repaired(make_cluster):
 
 def test_a_list_whose_tail_changes_its_field_at_every_cell(assert_repaired):
     assert_repaired("MixedCells", 2, 10_000)
+
+
+def test_a_list_of_which_the_root_has_copies_of_thunks(assert_repaired):
+    assert_repaired("DroppedInputs", 4000, 5000)

@@ -123,7 +123,9 @@ bool Collection::trace_dependents(heap::Collector& collector) {
       return true;
     case Phase::Cache:
       if (collector.is_major()) needed_bytes_ = before;
-      tables_.directory.sweep(collector);
+      tables_.directory.sweep(collector, [&](Address address, Value value) {
+        if (tables_.options.self == tables_.options.root) tables_.dropped_inputs.add(address, value);
+      });
       tables_.regions.cut_off_unreached(collector);
       tables_.placeholders.let_go_of_unreached(collector);
       tables_.copies.sweep(collector);
@@ -142,6 +144,7 @@ void Collection::sweep(heap::Collector& collector) {
   tables_.routes.end_collection();
   tables_.placeholders.sweep(collector);
   tables_.reruns.sweep(collector);
+  tables_.dropped_inputs.sweep(collector);
   tables_.regions.sweep(collector);
   tables_.directory.sweep_placeholders(collector);
   if (!collector.is_major()) return;

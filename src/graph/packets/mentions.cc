@@ -68,7 +68,11 @@ void Mentions::merge(Placeholder& record, const Reference& reference, Place plac
 }
 
 Value Mentions::route_for(const Reference& reference, Place place) {
-  const Value route = positions_.route_to(place.parent, place.field);
+  Value route = positions_.route_to(place.parent, place.field);
+  if (route.is_immediate()) {
+    if (const std::optional<Value> input = tables_.dropped_inputs.find(reference.address))
+      route = tables_.routes.from_recipe(*input);
+  }
   return reference.source == reference.sender
              ? route
              : tables_.routes.through_peer(reference.sender, reference.address, route);

@@ -54,6 +54,7 @@ Packer::Result Packer::pack(const Plan& plan, std::span<const Value> roots, std:
   tables_.trees.name();
   tables_.branches.start_packet();
   lent_.clear();
+  along_.clear();
   last_variables_ = {};
   cuts_ = regions_ = 0;
   estimate_steps_ = kEstimateSteps;
@@ -328,9 +329,10 @@ void Packer::put_evaluated(Value value, Place place) {
       plan_.reader == kSelf || (is_widespread && !is_lost_head) ||
       (!is_new && !is_lost_head &&
        (directory.is_reader(entry, plan_.reader) || directory.address(entry).origin == plan_.reader));
-  const bool fits = !place.is_aside && !is_part && header.kind() != Kind::Bytes &&
-                    has_room(header.pointer_count(), is_private) &&
-                    !tables_.arrays.is_lazy(value, plan_.reader) && writer_.admit(digit_bytes(value, header));
+  const bool fits =
+      !is_part && header.kind() != Kind::Bytes &&
+      ((!place.is_aside && has_room(header.pointer_count(), is_private)) || along_.contains(value.bits)) &&
+      !tables_.arrays.is_lazy(value, plan_.reader) && writer_.admit(digit_bytes(value, header));
   if (fits && (!is_known || plan_.resends || (plan_.reader != kSelf && is_tiny(value))))
     return put_copy(value, entry, note);
   if (is_known) return put_known(value, entry);
@@ -414,9 +416,12 @@ bool Packer::try_copy(Value thunk, Header header, Entry entry, Place place) {
     put_known(thunk, entry);
     return true;
   }
-  if (!place.is_root && (place.is_aside || !has_room(0, place.is_private))) return false;
+  if (!place.is_root && (place.is_aside || !has_room(0, place.is_private)) && !along_.contains(thunk.bits))
+    return false;
   const std::optional<Value> copy = tables_.thunks.send(entry, thunk, header, plan_.reader);
   if (!copy) return false;
+  if (tables_.links.peer(plan_.reader) == tables_.options.root)
+    tables_.thunks.is_closed(copy->pointers(), plan_.reader, &along_);
   bring(entry);
   writer_.put_named(directory.address(entry), *copy, op::kCopy);
   walk_.push(*copy, 0, header.pointer_count(), 0);

@@ -149,7 +149,8 @@ class Packer {
   Listing listing_;
   Copier copier_{writer_, walk_, listing_};
   std::vector<Id> loans_;
-  absl::flat_hash_set<uint64_t> lent_;  // The recipes whose variables may be branches.
+  absl::flat_hash_set<uint64_t> lent_;   // The recipes whose variables may be branches.
+  absl::flat_hash_set<uint64_t> along_;  // What the root's copies of thunks reach. No cut may leave it out.
   std::vector<Value> known_;
   std::vector<Address> known_thunks_;
   size_t cuts_ = 0;     // Evaluated objects that found no room, outside large arrays.

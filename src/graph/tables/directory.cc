@@ -212,11 +212,13 @@ bool Directory::update(Entry entry, const heap::Collector& collector) {
   return true;
 }
 
-void Directory::sweep(const heap::Collector& collector) {
+void Directory::sweep(const heap::Collector& collector,
+                      const std::function<void(Address, Value)>& on_unbound) {
   const auto sweep_entry = [&](Entry entry) {
     if (update(entry, collector)) return;
     const Value dead = page(entry).values[entry % kPageEntries];
     if (dead.is_evaluated() || dead.kind() != Kind::Remote) {
+      if (on_unbound) on_unbound(address(entry), dead);
       unbind(entry);
       if (page(entry).mask(Flag::Bound) == 0) emptied_pages_.push_back(entry / kPageEntries);
     } else {

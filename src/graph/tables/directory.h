@@ -180,7 +180,7 @@ class Directory {
   // be an anchor; anything else must survive without them.
   void trace_pinned(heap::Collector& collector) { trace(collector, Flag::Pinned); }
   void trace_cached(heap::Collector& collector) { trace(collector, Flag::Cached); }
-  void sweep(const heap::Collector& collector);
+  void sweep(const heap::Collector& collector, const std::function<void(Address, Value)>& on_unbound = {});
   void sweep_placeholders(const heap::Collector& collector);
 
  private:

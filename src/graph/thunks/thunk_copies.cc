@@ -21,7 +21,8 @@ bool ThunkCopies::suits(Value object, Header header, PeerId reader) {
 }
 
 // A thunk's variables have no route, and the root has no lender to fall back on if one is lost.
-bool ThunkCopies::is_closed(std::span<const Value> variables, PeerId reader) {
+bool ThunkCopies::is_closed(std::span<const Value> variables, PeerId reader,
+                            absl::flat_hash_set<uint64_t>* along) {
   const Directory& directory = tables_.directory;
   const size_t most_objects = kClosedObjects + variables.size();
   absl::InlinedVector<Value, kClosedObjects> seen;
@@ -49,6 +50,8 @@ bool ThunkCopies::is_closed(std::span<const Value> variables, PeerId reader) {
       return false;
     }
   }
+  if (along == nullptr) return true;
+  for (const Value object : seen) along->insert(object.bits);
   return true;
 }
 

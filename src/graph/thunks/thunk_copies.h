@@ -6,6 +6,8 @@
 // lasts while anything may yet grow from the copy. Its value spreads as an entry: see Note [Findings].
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -36,8 +38,10 @@ class ThunkCopies {
   // Whether the reader should get a copy of the object. `header` is what it has, or had just now.
   bool suits(Value object, Header header, PeerId reader);
 
-  // Whether the reader has all that they reach, but for a few objects that would go along.
-  bool is_closed(std::span<const Value> variables, PeerId reader);
+  // Whether the reader has all that they reach, but for a few objects that must go along. If so, it adds
+  // their bits to `along`.
+  bool is_closed(std::span<const Value> variables, PeerId reader,
+                 absl::flat_hash_set<uint64_t>* along = nullptr);
   // Gives a thunk to pack, which no evaluator can enter; or nothing if one has entered this.
   std::optional<Value> send(Entry entry, Value thunk, Header header, PeerId reader);
   // `is_new` unless this node had something under the address already.

@@ -66,21 +66,6 @@ def test_and_in_about_the_time_of_one_with_one(make_cluster):
     assert repaired(300, seconds=min(60, 3 * plain["stats"]["run_seconds"]))["state"] == "saved"
 
 
-def restarts_after_a_death(make_cluster, name, *arguments):
-    with setting_up():
-        cluster = make_cluster(2, "--threads=1", "--node-memory=200M")
-        job = cluster.submit("--time-limit=60", PROGRAMS / f"{name}.hs", "--", *arguments)
-        wait_for(lambda: "counted" in cluster.ok("log", job), "the list to be counted")
-        cluster.kill(*{"node0", "node1"} - {cluster.status(job)["root"]})
-        return final_status(cluster, job)["stats"]["later_runs"]
-
-
-@known_bug("the root's copy of a thunk has no route to its variables")
-def test_a_death_does_not_restart_a_job_whose_root_has_copies_of_thunks(make_cluster):
-    for _ in TRIES:
-        assert restarts_after_a_death(make_cluster, "DroppedInputs", 4000, 5000) == 0
-
-
 def test_a_node_of_several_threads_repairs_lists_without_idling(make_cluster):
     cluster = make_cluster(2, "--threads=2", "--node-memory=200M")
     job = cluster.submit("--time-limit=15", PROGRAMS / "ReturnedLists.hs", "--", 10_000)
