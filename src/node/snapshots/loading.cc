@@ -65,7 +65,7 @@ void Loading::begin(Time now) {
   state_ = State::kExpanding;
   const wire::Restore& restore = spec_.restore();
   snapshot::wire::Order order;
-  order.mutable_begin()->set_key_range(restore.key_ranges() + tree_.place());
+  order.mutable_begin()->set_key_range(tree_.key_range());
   order.mutable_begin()->set_crowded_share(restore.crowded_share());
   const int parts = is_host() ? std::min(restore.hosts_size(), restore.parts_size()) : 0;
   uint64_t heap_bytes = 0;
