@@ -14,7 +14,7 @@ A node that is never started again on its folder told nothing, so a job could en
 that tells the replicas, and waits up to half a second for it. The handler cannot send by itself, since TLS and the transport's lock are not safe there.
 
 **What is left.** A kill by the kernel runs no handler, and a crash that holds the transport's or the allocator's lock sends nothing. Those count only if the node comes back on its folder,
-as it does under `lazuli node`. `test_kills_for_memory.py` has both cases, and the one without the folder is expected to fail. Two ways were weighed and not built.
+as it does under `lazuli node`. `test_kills_for_memory.py` has both cases, and the one without the folder was [mended later](bug-kills-for-memory.md). Two ways were weighed and not built.
 A second process that outlives the node and tells would be killed with it where the folder is lost too, as in a container. A node that warns the store while memory is short would
 turn a cut or a loss of power on a crowded machine into a strike, which was this bug.
 

@@ -46,6 +46,7 @@ struct Settings {
   size_t machine_cores = SIZE_MAX;                 // Divided by the number of evaluators.
   size_t large_job_nodes = sched::Roster::kLarge;  // Above it, common values go along open links.
   store::Crash previous_crash;
+  std::optional<store::MemoryKills> kills_at_start;
   SnapshotSettings snapshots;
   // These three are 0 except in tests.
   size_t nursery_bytes = 0;

@@ -2,38 +2,27 @@
 // was its largest. As a rule the kernel kills only a worker, but a control group may be set to die whole.
 // From outside, that looks like any kill or a loss of power, which count against no job. One thread.
 //
-// The file is not synced, since it need not outlive the machine. Errors only lose the evidence.
+// The file is not synced, since it need not outlive the machine. Errors only lose the evidence. The store is
+// told the same, in case the file is lost: see store/services/kill_warnings.h.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
 
 #include "base/descriptor.h"
 #include "base/hash.h"
 #include "base/time.h"
-#include "store/job.pb.h"
+#include "store/memory_kills.h"
 
 namespace lazuli::node {
 
 // A smaller job is not blamed for a want of memory.
 inline constexpr size_t kLeastBlamedBytes = size_t{32} << 20;
 
-// How many processes the kernel has killed for want of memory.
-struct MemoryKills {
-  // `root` stands for "/" in tests.
-  static MemoryKills read(const std::filesystem::path& root = "/");
-
-  // Whether one of this control group's may be among those since. The group may have been made anew
-  // meanwhile, and then only the machine's count can tell.
-  [[nodiscard]] bool have_grown_from(const MemoryKills& before) const {
-    return group != 0 && group == before.group ? in_group > before.in_group : on_machine > before.on_machine;
-  }
-
-  uint64_t on_machine = 0;
-  uint64_t group = 0;  // The inode of its count, or 0 if it has none.
-  uint64_t in_group = 0;
-};
+// `root` stands for "/" in tests.
+store::MemoryKills read_memory_kills(const std::filesystem::path& root = "/");
 
 class CrashRecord {
  public:
@@ -45,10 +34,10 @@ class CrashRecord {
   // Its job is empty if none was to blame.
   [[nodiscard]] const store::Crash& previous() const { return previous_; }
   // Call it often.
-  void set_largest_job(const std::optional<Hash>& job, Time now);
+  void set_largest_job(const std::optional<Hash>& job, Time now,
+                       const std::function<void(const store::Crash&)>& warn = nullptr);
 
  private:
-  [[nodiscard]] uint64_t boot() const;
   void clear() const;
 
   std::filesystem::path root_;

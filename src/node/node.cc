@@ -175,6 +175,7 @@ store::NodeUse Node::use() const {
                      .memory_limit_bytes = settings_.memory_limit_bytes,
                      .resident_bytes = settings_.resident_bytes ? settings_.resident_bytes() : 0,
                      .crash = last_crash_,
+                     .kills_at_start = settings_.kills_at_start,
                      .is_preemptible = settings_.is_preemptible,
                      .has_snapshots_folder = vault_.is_shared()};
   for (const auto& [run, job] : jobs_) {
@@ -212,7 +213,7 @@ Time Node::step(Time now) {
 
 // Its state tells of the latest crash, in case this message is lost.
 void Node::tell_of_crash(const store::Crash& crash) {
-  last_crash_ = crash;
+  if (!crash.has_kills()) last_crash_ = crash;
   store::Request request;
   request.mutable_report()->set_job(crash.job());
   *request.mutable_report()->mutable_crash() = crash;

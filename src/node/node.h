@@ -37,6 +37,8 @@ class Node : public net::Process, private store::NodeLink::Listener {
   [[nodiscard]] bool owes_snapshot() const;
   // Gives up whatever is left.
   void stop(Time now);
+  // Or warns of one.
+  void tell_of_crash(const store::Crash& crash);
 
   [[nodiscard]] bool has_joined() const { return has_joined_; }
   [[nodiscard]] bool is_in_cluster() const { return store_.is_in_cluster(); }
@@ -62,7 +64,6 @@ class Node : public net::Process, private store::NodeLink::Listener {
   // Leaves the job's earlier runs. Returns false if there is a later one.
   bool make_way(const std::string& job, uint64_t attempt, Time now);
   Job& add(RunId run, std::unique_ptr<Job> job);
-  void tell_of_crash(const store::Crash& crash);
   void remove_finished_jobs();
   // Also tells the job whether it is crowded.
   size_t room_for(Job& job) const;

@@ -60,13 +60,6 @@ class MemoryGauge {
   FreeMemory free_;
 };
 
-// Not its address, since containers have their own, and share the memory.
-uint64_t machine_id() {
-  std::string boot_id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
-  return Hash::of(boot_id).prefix();
-}
-
 bool is_on_a_disk(const std::filesystem::path& folder) {
   struct statfs system{};
   return statfs(folder.c_str(), &system) == 0 && system.f_type != TMPFS_MAGIC;
@@ -98,6 +91,7 @@ Settings make_settings(const NodeOptions& options, const store::Crash& previous_
   const auto own_bytes = [&] { return resident_bytes(getpid()) + workers.resident_bytes(); };
   const size_t memory_bytes =
       options.memory_limit_bytes == 0 ? SystemMemory().limit_bytes() : options.memory_limit_bytes;
+  const store::MemoryKills kills = read_memory_kills();
   return {.name = options.name,
           .replicas = options.config.replicas,
           .cluster = options.config.id.value_or(Hash()),
@@ -108,9 +102,11 @@ Settings make_settings(const NodeOptions& options, const store::Crash& previous_
           .disk_bytes = options.disk_bytes.value_or(2 * memory_bytes),
           .free_memory = MemoryGauge(own_bytes),
           .resident_bytes = own_bytes,
-          .machine_id = machine_id(),
+          // Not its address, since containers have their own, and share the memory.
+          .machine_id = kills.boot(),
           .machine_cores = std::max<size_t>(options.usable_cores / options.threads, 1),
           .previous_crash = previous_crash,
+          .kills_at_start = kills,
           .snapshots = snapshot_settings(options),
           .nursery_bytes = bytes_from_environment("LAZULI_NURSERY_BYTES"),
           .packet_bytes = bytes_from_environment("LAZULI_PACKET_BYTES")};
@@ -159,7 +155,8 @@ void run_node(const NodeOptions& options, Zygote& zygote) {
   spdlog::info("node {} has joined, at {}", options.name, transport->self().address.str());
   if (options.on_ready) options.on_ready(transport->self().address);
   const auto should_stop = [&] {
-    crashes.set_largest_job(largest_job(node), now());
+    crashes.set_largest_job(largest_job(node), now(),
+                            [&](const store::Crash& crash) { node.tell_of_crash(crash); });
     return net::StopSignals::is_raised();
   };
   do {

@@ -118,7 +118,7 @@ void WorkerProcess::close_gate() {
 Death WorkerProcess::death_by(int signal) const {
   if (std::ranges::find(kFatalSignals, signal) != kFatalSignals.end())
     return {Death::Kind::kCrashed, fmt::format("crashed with signal {}", signal)};
-  if (signal == SIGKILL && kills_for_memory_ && MemoryKills::read().have_grown_from(*kills_for_memory_))
+  if (signal == SIGKILL && kills_for_memory_ && store::have_grown(*kills_for_memory_, read_memory_kills()))
     return {Death::Kind::kCrashed, "was killed by the kernel for want of memory"};
   return {Death::Kind::kKilled, fmt::format("was ended by signal {}", signal)};
 }
@@ -255,7 +255,7 @@ void WorkerProcess::look(Time now) {
     measured_at_ = time;
     resident_bytes_ = resident_bytes();
   }
-  if (resident_bytes_ >= kLeastBlamedBytes) kills_for_memory_ = MemoryKills::read();
+  if (resident_bytes_ >= kLeastBlamedBytes) kills_for_memory_ = read_memory_kills();
   const uint64_t read = writer_.read();
   if (std::exchange(read_at_last_look_, read) != read || read == writer_.written())
     return watchdog_->on_round();

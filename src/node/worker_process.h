@@ -92,9 +92,9 @@ class WorkerProcess : public WorkerLink {
   Time next_look_;
   uint64_t read_at_last_look_ = 0;
   size_t resident_bytes_ = 0;
-  Duration measured_at_{};                       // By its processor time.
-  std::optional<MemoryKills> kills_for_memory_;  // A moment ago, if this worker is large.
-  std::optional<Death> last_news_;               // What it wrote before that still counts.
+  Duration measured_at_{};                              // By its processor time.
+  std::optional<store::MemoryKills> kills_for_memory_;  // A moment ago, if this worker is large.
+  std::optional<Death> last_news_;                      // What it wrote before that still counts.
   std::optional<Death> death_;
 };
 

@@ -198,6 +198,7 @@ NodeState NodeLink::Impl::measure() {
   state.set_memory_bytes(use.memory_limit_bytes);
   state.set_live_bytes(use.live_bytes);
   if (!use.crash.job().empty()) *state.mutable_crash() = use.crash;
+  if (use.kills_at_start) *state.mutable_kills_at_start() = *use.kills_at_start;
   state.set_resident_bytes(use.resident_bytes / kStepBytes * kStepBytes);
   return state;
 }

@@ -40,6 +40,7 @@ struct NodeUse {
   size_t resident_bytes = 0;
   size_t live_bytes = 0;
   Crash crash;
+  std::optional<MemoryKills> kills_at_start;
   bool is_preemptible = false;
   bool has_snapshots_folder = false;
 };

@@ -2,7 +2,6 @@
 
 import pytest
 from harness import REPOSITORY
-from known_bugs import known_bug
 from test_own_machine import script  # noqa: F401
 
 KILLS = f"""
@@ -26,9 +25,8 @@ for kills in {{1..11}}; do
 done
 has_failed
 """
-LOST = known_bug("the kernel's kill runs no handler, so only the node's folder can tell of it")
 
 
-@pytest.mark.parametrize("keeps_folder", ["true", pytest.param("false", marks=LOST)])
+@pytest.mark.parametrize("keeps_folder", ["true", "false"])
 def test_a_job_for_which_the_kernel_kills_ten_nodes_is_given_up(script, keeps_folder):  # noqa: F811
     script(f"KEEPS_FOLDER={keeps_folder}" + KILLS)

@@ -252,13 +252,13 @@ void Dispatcher::on_report(const net::Peer& node, const Attempt& report) {
     if (strays_.insert(id).second) rpc_.executor().spawn(stop_if_lost(node, id, report.attempt()));
     return;
   }
+  kill_warnings_.on_sign_of_life(node, now());
   std::optional<Root>& root = found->second->root;
   if (report.has_crash()) {
     const auto listed = roster_.nodes().find(node);
     const std::string name = listed == roster_.nodes().end() ? node.address.str() : listed->second.name();
-    if (found->second->crashes.insert(report.crash().incarnation()).second)
-      found->second->last_crash = fmt::format("{} {}", name, report.crash().cause());
-    return;
+    if (report.crash().has_kills()) return kill_warnings_.on_warning(node, name, report.crash(), now());
+    return note_crash(name, report.crash());
   }
   // The replica that ordered it may have died, or lost patience, before it stored the lease.
   if (!root || report.attempt() > root->lease.attempt()) begin(*found->second, decode<Lease>(report.lease()));

@@ -28,6 +28,7 @@
 #include "store/services/code_service.h"
 #include "store/services/job_queue.h"
 #include "store/services/job_records.h"
+#include "store/services/kill_warnings.h"
 #include "store/services/restart_rules.h"
 #include "store/services/roster.h"
 #include "store/services/user_records.h"
@@ -126,6 +127,7 @@ class Dispatcher {
 
   void note_if_alone();
   static void note_out_of_reach(Root& root) { root.was_out_of_reach = root.seen_alive; }
+  void note_crash(const std::string& node_name, const Crash& crash);
   void follow_roster();
   void shun(const net::Peer& node);
   std::set<Hash> jobs_to_visit();
@@ -178,6 +180,7 @@ class Dispatcher {
   // The others are loaded again once there is room to end them.
   bool has_unstored_ends_ = false;
   Future<bool> resting_;
+  KillWarnings kill_warnings_;
   uint64_t assignments_ = 0;
 };
 

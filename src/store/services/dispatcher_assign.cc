@@ -57,16 +57,21 @@ std::set<Hash> Dispatcher::jobs_to_visit() {
   return ids;
 }
 
+void Dispatcher::note_crash(const std::string& node_name, const Crash& crash) {
+  const auto found =
+      crash.job().size() == sizeof(Hash) ? jobs_.find(Hash::from_bytes(crash.job())) : jobs_.end();
+  if (found != jobs_.end() && found->second->crashes.insert(crash.incarnation()).second)
+    found->second->last_crash = fmt::format("{} {}", node_name, crash.cause());
+}
+
 void Dispatcher::follow_roster() {
   if (now() >= awaits_nodes_until_) awaited_nodes_.clear();
   for (const auto& [node, state] : roster_.nodes()) {
     awaited_nodes_.erase(state.name());
-    const Crash& crash = state.crash();
-    const auto found =
-        crash.job().size() == sizeof(Hash) ? jobs_.find(Hash::from_bytes(crash.job())) : jobs_.end();
-    if (found != jobs_.end() && found->second->crashes.insert(crash.incarnation()).second)
-      found->second->last_crash = fmt::format("{} {}", state.name(), crash.cause());
+    note_crash(state.name(), state.crash());
   }
+  for (const KillWarnings::Warning& warning : kill_warnings_.take_proven(roster_.nodes(), now()))
+    note_crash(warning.name, warning.crash);
   if (!roster_.nodes().empty()) return;
   for (const Hash& id : queue_.active()) {
     std::optional<Root>& root = jobs_.at(id)->root;
