@@ -41,10 +41,11 @@ struct Settings {
   size_t disk_bytes = 0;  // For each run.
   // Other processes share the machine. Unset if it is not known.
   std::function<FreeMemory()> free_memory;
-  std::function<size_t()> resident_bytes;          // With its workers. Likewise.
-  uint64_t machine_id = 0;                         // The same for all nodes under one kernel.
-  size_t machine_cores = SIZE_MAX;                 // Divided by the number of evaluators.
-  size_t large_job_nodes = sched::Roster::kLarge;  // Above it, common values go along open links.
+  std::function<size_t()> resident_bytes;                  // With its workers. Likewise.
+  std::function<size_t(Duration most_age)> lacking_bytes;  // As in FreeMemory. Likewise.
+  uint64_t machine_id = 0;                                 // The same for all nodes under one kernel.
+  size_t machine_cores = SIZE_MAX;                         // Divided by the number of evaluators.
+  size_t large_job_nodes = sched::Roster::kLarge;          // Above it, common values go along open links.
   store::Crash previous_crash;
   std::optional<store::MemoryKills> kills_at_start;
   SnapshotSettings snapshots;

@@ -395,6 +395,17 @@ void Job::note_neighbours(size_t room_bytes, size_t crowded_bytes, MachineUse::S
   machine_use_.note(used_bytes(), shortage);
 }
 
+bool Job::is_crowded_by_other_programs(Duration most_age) const {
+  const Settings& settings = context_.settings;
+  const size_t lacking_bytes = worker_ && settings.lacking_bytes ? settings.lacking_bytes(most_age) : 0;
+  if (lacking_bytes == 0) return false;
+  const wire::Tally below = tree_.below();
+  const auto& machines = below.machines();
+  const auto found = machines.find(settings.machine_id);
+  return lacking_bytes > worker_->footprint().childrens_bytes +
+                             (found == machines.end() ? 0 : found->second.resident_bytes());
+}
+
 void Job::drain(Time now) {
   if (is_running() && now - start() >= kLeastAgeToHandOver) gathering_.ask_for_cut();
   is_draining_ = true;
@@ -447,6 +458,8 @@ void Job::take_count(wire::Notice::Counted& counted, Time now) {
   tally_.mutable_progress()->set_waits_for_store(waits_for_disk || counted.is_held_up() ||
                                                  context_.store.is_awaited(Hash::from_bytes(spec_.job())));
   machine_use_.count(context_.settings.machine_id, tally_);
+  const auto [own_bytes, childrens_bytes] = worker_->footprint();
+  (*tally_.mutable_machines())[context_.settings.machine_id].set_resident_bytes(own_bytes + childrens_bytes);
   note_turns(lately);
   if (counted.is_last() && is_running() && !gathering_.loading().has_failed())
     throw Error("it stopped without a reason");

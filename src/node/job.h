@@ -78,6 +78,9 @@ class Job {
   // Of all evaluators.
   [[nodiscard]] Duration busy_time() const { return busy_; }
   [[nodiscard]] size_t used_bytes() const { return is_running() ? memory_.used_bytes() : 0; }
+  // Whether the machine lacks more than this run's other processes on it hold. A kill for want of memory is
+  // then not the job's doing.
+  [[nodiscard]] bool is_crowded_by_other_programs(Duration most_age) const;
   [[nodiscard]] bool is_running() const { return phase_ == Phase::kRunning; }
   // For tests. Null unless it is running in this process.
   worker::Evaluation* evaluation() { return worker_ ? worker_->evaluation() : nullptr; }

@@ -32,6 +32,7 @@ void MachineUse::count(uint64_t machine, wire::Tally& tally) const {
 
 void add_to(wire::Machine& total, const wire::Machine& part) {
   total.set_taken_bytes(total.taken_bytes() + part.taken_bytes());
+  total.set_resident_bytes(total.resident_bytes() + part.resident_bytes());
   if (part.lacking_bytes() <= total.lacking_bytes()) return;
   total.set_lacking_bytes(part.lacking_bytes());
   total.set_room_bytes(part.room_bytes());

@@ -50,7 +50,6 @@ Duration time_of_awaited_children(pid_t process) {
   return Duration(1s) / sysconf(_SC_CLK_TCK) * (user_ticks + system_ticks);
 }
 
-// A page that several processes share is divided between them. The kernel visits every page for this.
 size_t proportional_bytes(pid_t process) {
   std::ifstream summary(fmt::format("/proc/{}/smaps_rollup", process));
   size_t kibibytes = 0;
@@ -113,13 +112,14 @@ Duration ProcessGroup::processor_time() const {
   return most_time_ = std::max(most_time_, time);
 }
 
-bool ProcessGroup::children_hold_more_than(size_t bytes) const {
-  const auto is_more_by = [&](size_t (*measure)(pid_t)) {
-    size_t sum = 0;
-    for (const Member& child : children_) sum += measure(child.pid);
-    return sum > bytes;
-  };
-  return is_more_by(resident_bytes) && is_more_by(proportional_bytes);
+size_t ProcessGroup::sum_over_children(size_t (*measure)(pid_t)) const {
+  size_t sum = 0;
+  for (const Member& child : children_) sum += measure(child.pid);
+  return sum;
 }
+
+size_t ProcessGroup::childrens_resident_bytes() const { return sum_over_children(resident_bytes); }
+
+size_t ProcessGroup::childrens_proportional_bytes() const { return sum_over_children(proportional_bytes); }
 
 }  // namespace lazuli::node

@@ -34,7 +34,9 @@ class ProcessGroup {
   [[nodiscard]] bool is_thread_of_leader(pid_t thread) const;
   // With that of all the children that it has had, as far as the two calls above have seen them.
   [[nodiscard]] Duration processor_time() const;
-  [[nodiscard]] bool children_hold_more_than(size_t bytes) const;
+  [[nodiscard]] size_t childrens_resident_bytes() const;
+  // A page that several processes share is divided between them. The kernel visits every page for this.
+  [[nodiscard]] size_t childrens_proportional_bytes() const;
 
  private:
   struct Member {
@@ -50,6 +52,8 @@ class ProcessGroup {
     Duration processor_time{};
     int looks = 0;
   };
+
+  [[nodiscard]] size_t sum_over_children(size_t (*measure)(pid_t)) const;
 
   Member leader_;
   std::vector<Member> children_;

@@ -253,7 +253,8 @@ void RootJob::on_death(const Death& death, Time now) {
   // What other jobs have taken of the node comes back in time.
   if (death.kind == Death::Kind::kUnborn && context().blocks.open_runs() == 1)
     obstacle_ = "its worker " + death.cause;
-  if (death.kind == Death::Kind::kCrashed) {
+  if (death.kind == Death::Kind::kCrashed ||
+      (death.kind == Death::Kind::kStarved && !is_crowded_by_other_programs(/*most_age=*/{}))) {
     store::Crash crash;
     crash.set_job(spec().job());
     crash.set_incarnation(absl::Uint128Low64(run_id()));

@@ -23,6 +23,7 @@ namespace {
 
 constexpr size_t kKeptMessageBytes = size_t{8} << 20;
 constexpr size_t kReserveBytes = size_t{32} << 20;
+constexpr Duration kShortageInterval = 1s;
 constexpr Duration kDrainTime = 2s;
 constexpr Duration kLastSnapshotTime = 25s;
 constexpr Duration kFarewellTime = 200ms;
@@ -43,20 +44,20 @@ class MemoryGauge {
  public:
   explicit MemoryGauge(std::function<size_t()> own_bytes) : own_bytes_(std::move(own_bytes)) { read(); }
 
-  FreeMemory operator()() {
-    if (now() >= next_reading_) read();
+  FreeMemory operator()(Duration most_age = 20ms) {
+    if (now() >= read_at_ + most_age) read();
     return free_;
   }
 
  private:
   void read() {
-    next_reading_ = now() + 20ms;
+    read_at_ = now();
     free_.note(memory_.free_bytes(), own_bytes_(), now());
   }
 
   std::function<size_t()> own_bytes_;
   SystemMemory memory_;
-  Time next_reading_;
+  Time read_at_;
   FreeMemory free_;
 };
 
@@ -102,6 +103,8 @@ Settings make_settings(const NodeOptions& options, const store::Crash& previous_
           .disk_bytes = options.disk_bytes.value_or(2 * memory_bytes),
           .free_memory = MemoryGauge(own_bytes),
           .resident_bytes = own_bytes,
+          .lacking_bytes = [gauge = std::make_shared<MemoryGauge>(own_bytes)](
+                               Duration most_age) { return (*gauge)(most_age).lacking_bytes(); },
           // Not its address, since containers have their own, and share the memory.
           .machine_id = kills.boot(),
           .machine_cores = std::max<size_t>(options.usable_cores / options.threads, 1),
@@ -112,11 +115,12 @@ Settings make_settings(const NodeOptions& options, const store::Crash& previous_
           .packet_bytes = bytes_from_environment("LAZULI_PACKET_BYTES")};
 }
 
-// Nothing, unless it is large and this is its root.
+// Nothing, unless it is large, this is its root, and it would be to blame for a want of memory.
 std::optional<Hash> largest_job(const Node& node) {
   const auto bytes_of = [](const auto& entry) { return entry.second->used_bytes(); };
   const auto largest = std::ranges::max_element(node.jobs(), {}, bytes_of);
   if (largest == node.jobs().end() || bytes_of(*largest) < kLeastBlamedBytes) return std::nullopt;
+  if (largest->second->is_crowded_by_other_programs(kShortageInterval)) return std::nullopt;
   return largest->second->root_of();
 }
 
@@ -148,13 +152,15 @@ void run_node(const NodeOptions& options, Zygote& zygote) {
   sched::RealClock clock;
   CrashRecord crashes(options.data_dir.empty() ? std::filesystem::path() : options.data_dir / "crash",
                       transport->self().incarnation);
-  Node node(*transport, make_settings(options, crashes.previous(), workers), clock, workers);
+  const Settings settings = make_settings(options, crashes.previous(), workers);
+  Node node(*transport, settings, clock, workers);
 
   transport->run_until(node, [&] { return node.has_joined() || net::StopSignals::is_raised(); }, kNever);
   if (net::StopSignals::is_raised()) return;
   spdlog::info("node {} has joined, at {}", options.name, transport->self().address.str());
   if (options.on_ready) options.on_ready(transport->self().address);
   const auto should_stop = [&] {
+    settings.lacking_bytes(kShortageInterval);  // So that it knows what is usual.
     crashes.set_largest_job(largest_job(node), now(),
                             [&](const store::Crash& crash) { node.tell_of_crash(crash); });
     return net::StopSignals::is_raised();

@@ -20,12 +20,19 @@ namespace lazuli::node {
 // Why a worker ended unasked.
 struct Death {
   enum class Kind : uint8_t {
-    kUnborn,  // The system refused a process.
-    kKilled,  // By somebody else.
+    kUnborn,   // The system refused a process.
+    kKilled,   // By somebody else.
+    kStarved,  // The kernel killed it for want of memory.
     kCrashed,
   };
   Kind kind{};
   std::string cause;  // It follows "the worker".
+};
+
+// What is resident, as last seen.
+struct Footprint {
+  size_t own_bytes = 0;
+  size_t childrens_bytes = 0;
 };
 
 class WorkerLink {
@@ -45,6 +52,7 @@ class WorkerLink {
   virtual void on_grant_changed() = 0;
   // With that of its children. It is the system's word, and not the worker's.
   [[nodiscard]] virtual Duration processor_time() const = 0;
+  [[nodiscard]] virtual Footprint footprint() const { return {}; }
   // Has the system stop it and its children, or let them go on.
   virtual void set_suspended(bool /*is_suspended*/) {}
 

@@ -119,7 +119,7 @@ Death WorkerProcess::death_by(int signal) const {
   if (std::ranges::find(kFatalSignals, signal) != kFatalSignals.end())
     return {Death::Kind::kCrashed, fmt::format("crashed with signal {}", signal)};
   if (signal == SIGKILL && kills_for_memory_ && store::have_grown(*kills_for_memory_, read_memory_kills()))
-    return {Death::Kind::kCrashed, "was killed by the kernel for want of memory"};
+    return {Death::Kind::kStarved, "was killed by the kernel for want of memory"};
   return {Death::Kind::kKilled, fmt::format("was ended by signal {}", signal)};
 }
 
@@ -255,7 +255,11 @@ void WorkerProcess::look(Time now) {
     measured_at_ = time;
     resident_bytes_ = resident_bytes();
   }
-  if (resident_bytes_ >= kLeastBlamedBytes) kills_for_memory_ = read_memory_kills();
+  // The kernel counts a kill some time before the process has gone.
+  if (resident_bytes_ >= kLeastBlamedBytes && resident_bytes() > 0) {
+    const store::MemoryKills kills = read_memory_kills();
+    kills_for_memory_ = std::exchange(latest_kills_, kills).value_or(kills);
+  }
   const uint64_t read = writer_.read();
   if (std::exchange(read_at_last_look_, read) != read || read == writer_.written())
     return watchdog_->on_round();
@@ -276,7 +280,8 @@ void WorkerProcess::look_at_children(ProcessGroup& group, Time now) {
   }
   group.forget_ended_children();
   if (!is_suspended_) group.rouse_children();
-  if (group.children_hold_more_than(most_bytes_))
+  childrens_bytes_ = group.childrens_resident_bytes();
+  if (childrens_bytes_ > most_bytes_ && group.childrens_proportional_bytes() > most_bytes_)
     condemn(fmt::format("took more than {} MB of memory in its children", most_bytes_ / 1'000'000));
 }
 

@@ -32,6 +32,7 @@ class WorkerProcess : public WorkerLink {
   worker::Grant& grant() override { return shared_.head().grant; }
   void on_grant_changed() override { ring(); }
   [[nodiscard]] Duration processor_time() const override;
+  [[nodiscard]] Footprint footprint() const override { return {resident_bytes_, childrens_bytes_}; }
   void set_suspended(bool is_suspended) override;
   [[nodiscard]] size_t resident_bytes() const;
   // Of the node's own memory.
@@ -92,8 +93,10 @@ class WorkerProcess : public WorkerLink {
   Time next_look_;
   uint64_t read_at_last_look_ = 0;
   size_t resident_bytes_ = 0;
+  size_t childrens_bytes_ = 0;
   Duration measured_at_{};                              // By its processor time.
   std::optional<store::MemoryKills> kills_for_memory_;  // A moment ago, if this worker is large.
+  std::optional<store::MemoryKills> latest_kills_;      // One look later.
   std::optional<Death> last_news_;                      // What it wrote before that still counts.
   std::optional<Death> death_;
 };
