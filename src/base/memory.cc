@@ -20,12 +20,15 @@ namespace fs = std::filesystem;
 constexpr size_t kUnknownKibibytes = SIZE_MAX >> 12;
 constexpr size_t kTrialBytes = size_t{1} << 40;
 
-std::optional<size_t> number_after(const fs::path& path, std::string_view key) {
-  std::ifstream file(path);
+std::optional<size_t> number_after(std::ifstream file, std::string_view key) {
   for (std::string word; file >> word;) {
     if (size_t number = 0; word == key && file >> number) return number;
   }
   return std::nullopt;
+}
+
+std::optional<size_t> number_after(const fs::path& path, std::string_view key) {
+  return number_after(std::ifstream(path), key);
 }
 
 }  // namespace
@@ -59,6 +62,13 @@ size_t resident_bytes(pid_t process) {
   size_t resident_pages = 0;
   std::ifstream(fmt::format("/proc/{}/statm", process)) >> pages >> resident_pages;
   return resident_pages * getpagesize();
+}
+
+size_t page_table_bytes(pid_t process) {
+  std::ifstream status(fmt::format("/proc/{}/status", process));
+  std::string name;  // The process may have chosen it.
+  std::getline(status, name);
+  return number_after(std::move(status), "VmPTE:").value_or(0) << 10;
 }
 
 void require_address_space() {

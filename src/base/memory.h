@@ -37,6 +37,8 @@ class SystemMemory {
 
 // What a process holds of the machine's memory, or 0 if it has ended.
 size_t resident_bytes(pid_t process);
+// What it holds besides.
+size_t page_table_bytes(pid_t process);
 
 // Heaps reserve far more addresses than they use. Throws Error if the system does not allow that.
 void require_address_space();

@@ -19,7 +19,7 @@ namespace {
 // Whatever their arguments, these act only on the caller, its children, or a descriptor that it has.
 // clang-format off
 constexpr std::array kHarmlessCalls{
-    SCMP_SYS(brk), SCMP_SYS(mmap), SCMP_SYS(mprotect), SCMP_SYS(mremap), SCMP_SYS(munmap),
+    SCMP_SYS(brk), SCMP_SYS(mprotect), SCMP_SYS(mremap), SCMP_SYS(munmap),
     SCMP_SYS(futex), SCMP_SYS(sched_yield), SCMP_SYS(sched_getaffinity), SCMP_SYS(getcpu), SCMP_SYS(rseq),
     SCMP_SYS(set_robust_list), SCMP_SYS(arch_prctl), SCMP_SYS(getpid), SCMP_SYS(getppid), SCMP_SYS(gettid),
     SCMP_SYS(wait4), SCMP_SYS(exit), SCMP_SYS(exit_group),
@@ -47,6 +47,8 @@ void add_rules(scmp_filter_ctx rules) {
   };
   check(seccomp_attr_set(rules, SCMP_FLTATR_ACT_BADARCH, SCMP_ACT_KILL_PROCESS));
   for (const int call : kHarmlessCalls) allow(call);
+  // See base/shared_pages.h.
+  allow(SCMP_SYS(mmap), {{3, SCMP_CMP_MASKED_EQ, MAP_SHARED, 0}});
   allow(SCMP_SYS(madvise), {{2, SCMP_CMP_LT, MADV_HWPOISON}});
   allow(SCMP_SYS(clone), {{0, SCMP_CMP_MASKED_EQ, ~kCloneFlags, 0}});
   allow(SCMP_SYS(prctl), {{0, SCMP_CMP_EQ, PR_SET_NAME}});

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/time.h>
 #include <sys/wait.h>
@@ -17,6 +16,7 @@
 #include "base/bytes.h"
 #include "base/descriptor.h"
 #include "base/processor_time.h"
+#include "base/shared_pages.h"
 
 namespace lazuli::machine {
 namespace {
@@ -107,14 +107,10 @@ class SideProcess : public SideWork {
   [[nodiscard]] bool has_lost_turn() const override { return has_ended_ && page_->is_unwanted; }
 
  private:
-  struct Unmap {
-    void operator()(Page* page) const { munmap(page, sizeof(Page)); }
-  };
-
   std::optional<std::string> take(Duration limit, bool is_needed) override;
   void stop();
 
-  std::unique_ptr<Page, Unmap> page_;
+  SharedPages::Pointer<Page> page_ = SharedPages::make<Page>();
   pid_t pid_ = 0;
   Descriptor pipe_;
   std::string received_;
@@ -124,9 +120,7 @@ class SideProcess : public SideWork {
 };
 
 SideProcess::SideProcess(const Compute& compute, std::unique_ptr<SideTurn>& turn) {
-  void* shared = mmap(nullptr, sizeof(Page), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (shared == MAP_FAILED) throw std::system_error(errno, std::system_category());
-  page_.reset(new (shared) Page);
+  if (!page_) throw std::system_error(ENOMEM, std::system_category());
   std::array ends{-1, -1};
   const bool has_pipe = pipe2(ends.data(), O_CLOEXEC) == 0;
   pipe_ = Descriptor(ends[0]);

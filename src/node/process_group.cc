@@ -114,7 +114,7 @@ Duration ProcessGroup::processor_time() const {
 
 size_t ProcessGroup::sum_over_children(size_t (*measure)(pid_t)) const {
   size_t sum = 0;
-  for (const Member& child : children_) sum += measure(child.pid);
+  for (const Member& child : children_) sum += measure(child.pid) + page_table_bytes(child.pid);
   return sum;
 }
 

@@ -34,6 +34,7 @@ class ProcessGroup {
   [[nodiscard]] bool is_thread_of_leader(pid_t thread) const;
   // With that of all the children that it has had, as far as the two calls above have seen them.
   [[nodiscard]] Duration processor_time() const;
+  // These two include page tables.
   [[nodiscard]] size_t childrens_resident_bytes() const;
   // A page that several processes share is divided between them. The kernel visits every page for this.
   [[nodiscard]] size_t childrens_proportional_bytes() const;

@@ -253,7 +253,7 @@ void WorkerProcess::look(Time now) {
   // It cannot have grown much without computing, and a node may have thousands that hardly do.
   if (const Duration time = processor_time(); time >= measured_at_ + kLeastTimeToGrow) {
     measured_at_ = time;
-    resident_bytes_ = resident_bytes();
+    resident_bytes_ = resident_bytes() + page_table_bytes(pid_);
   }
   // The kernel counts a kill some time before the process has gone.
   if (resident_bytes_ >= kLeastBlamedBytes && resident_bytes() > 0) {

@@ -18,6 +18,7 @@
 #include "base/error.h"
 #include "base/memory_reserve.h"
 #include "base/sandbox.h"
+#include "base/shared_pages.h"
 #include "net/socket.h"
 #include "node/clone_gate.h"
 #include "worker/run_worker.h"
@@ -176,6 +177,7 @@ class Spawner {
       std::optional<worker::SharedMemory> shared;
       try {
         shared.emplace(memory);
+        SharedPages::set_aside();
       } catch (const Error&) {
         tell({ticket, News::Kind::kRefused, ENOMEM});
         return;

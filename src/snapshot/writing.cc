@@ -11,11 +11,13 @@
 #include <atomic>
 #include <csignal>
 #include <deque>
+#include <map>
 #include <thread>
 
 #include "base/descriptor.h"
 #include "base/error.h"
 #include "base/processor_time.h"
+#include "base/shared_pages.h"
 #include "heap/region.h"
 
 namespace lazuli::snapshot {
@@ -152,10 +154,9 @@ class Child : public Writing {
  public:
   // Throws Error.
   explicit Child(const Write& write) {
-    std::erase_if(unreaped(), has_exited);
-    void* shared = mmap(nullptr, sizeof(Ring), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-    if (shared == MAP_FAILED) throw Error("there is no memory for a writer");
-    ring_.reset(new (shared) Ring);
+    std::erase_if(unreaped(), [](const auto& child) { return has_exited(child.first); });
+    ring_ = SharedPages::make<Ring>();
+    if (!ring_) throw Error("there is no memory for a writer");
     const pid_t parent = getpid();
     pid_ = heap::fork_with_regions();
     if (pid_ < 0) throw Error("a writer cannot be started: {}", system_reason());
@@ -165,7 +166,7 @@ class Child : public Writing {
   Child& operator=(const Child&) = delete;
   ~Child() override {
     ring_->is_given_up = true;
-    if (!has_exited_) unreaped().push_back(pid_);
+    if (!has_exited_) unreaped().emplace(pid_, std::move(ring_));
   }
 
   std::string take(size_t bytes) override {
@@ -191,17 +192,13 @@ class Child : public Writing {
   }
 
  private:
-  struct Unmap {
-    void operator()(Ring* ring) const { munmap(ring, sizeof(Ring)); }
-  };
-
   // Children that were given up. Each ends at its next byte.
-  static std::vector<pid_t>& unreaped() {
-    static std::vector<pid_t> children;
+  static std::map<pid_t, SharedPages::Pointer<Ring>>& unreaped() {
+    static std::map<pid_t, SharedPages::Pointer<Ring>> children;
     return children;
   }
 
-  std::unique_ptr<Ring, Unmap> ring_;
+  SharedPages::Pointer<Ring> ring_;
   Duration kernel_time_before_ = kernel_time();
   std::string summary_;
   pid_t pid_ = 0;

@@ -14,7 +14,7 @@ from pathlib import Path
 import harness
 import pytest
 from harness import ENDLESS, children_of, is_running, wait_for, workers_of
-from known_bugs import known_bug, machine_lacks
+from known_bugs import machine_lacks
 
 UNSAFE = """import Debug.Trace
 import System.Environment
@@ -134,10 +134,14 @@ def test_the_zygote_buries_the_orphans_of_a_worker(make_cluster, program, monkey
     wait_for(lambda: not Path(f"/proc/{child}").exists(), "the child to be buried")
 
 
-@known_bug("shared pages that have been mapped out are not resident")
-def test_a_job_that_hides_its_memory_is_ended(unsafe):
-    unsafe.call("result", "--wait", unsafe.misbehave("hide", 700))
-    assert "took more than" in unsafe.log("node0")
+def test_a_job_can_hide_no_memory_in_shared_pages(unsafe):
+    job = unsafe.misbehave("hide", 700)
+    assert unsafe.ok("result", "--wait", job) == "55\n"
+    assert "made 0\n" in unsafe.ok("log", job)
+
+
+def test_a_job_that_hides_its_memory_in_page_tables_is_ended(unsafe):
+    await_death(unsafe, unsafe.misbehave("tables", 700), r"took more than \d+ MB")
 
 
 def test_a_job_can_start_only_a_few_processes_and_threads(unsafe):

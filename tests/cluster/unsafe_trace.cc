@@ -115,13 +115,25 @@ void garble() { shared->head().to_worker.written += shared->to_worker().bytes.si
   sleep_for_ever();
 }
 
-void hide(int mebibytes) {
+int hide(int mebibytes) {
   constexpr size_t kBytes = size_t{1} << 20;
+  int made = 0;
   for (int count = 0; count < mebibytes; ++count) {
     void* pages = mmap(nullptr, kBytes, PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
-    madvise(pages, kBytes, MADV_DONTNEED);
+    if (pages != MAP_FAILED && madvise(pages, kBytes, MADV_DONTNEED) == 0) ++made;
   }
-  std::this_thread::sleep_for(1s);
+  return made;
+}
+
+// Each read maps the page of zeros, through a new table.
+[[noreturn]] void fill_page_tables(size_t mebibytes) {
+  constexpr size_t kStrideBytes = size_t{2} << 20;
+  const size_t bytes = (mebibytes << 20) / getpagesize() * kStrideBytes;
+  void* pages = mmap(nullptr, bytes, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  madvise(pages, bytes, MADV_NOHUGEPAGE);
+  for (size_t at = 0; at < bytes; at += kStrideBytes)
+    LAZULI_CHECK(static_cast<volatile char*>(pages)[at] == 0);
+  sleep_for_ever();
 }
 
 // Each of these makes only as many as it is told, and none outlives its run. They give how many they made.
@@ -181,7 +193,8 @@ std::string misbehave(const Words& words) {
   if (deed == "grandchild") return fmt::format("made {}\n", fork_grandchild());
   if (deed == "hogs") fork_children(number(2), [&] { hog(number(3)); });
   if (deed == "burn") burn(number(2) * 1s);
-  if (deed == "hide") hide(number(2));
+  if (deed == "hide") return fmt::format("made {}\n", hide(number(2)));
+  if (deed == "tables") fill_page_tables(number(2));
   if (deed == "brief") burn_in_brief_children(number(2));
   if (deed == "garble") garble();
   if (deed != "calls") return {};
