@@ -76,7 +76,7 @@ class Evaluation : public Work,
   void on_passed_over(Time from, Time to) override { timeline_.add(Activity::kWaitingForTurn, from, to); }
 
   [[nodiscard]] const std::optional<Ending>& ending() const { return ending_; }
-  [[nodiscard]] size_t used_bytes() const { return used_bytes_; }
+  [[nodiscard]] size_t used_bytes() const { return std::max(used_bytes_, restored_bytes_); }
   // Of tasks, for want of memory.
   [[nodiscard]] uint64_t evictions() const { return guard_.evictions(); }
   machine::Board& board() { return machine_.board(); }
@@ -193,6 +193,9 @@ class Evaluation : public Work,
   Time next_timer_;  // Of stealing and of bundles.
   std::optional<Ending> ending_;
   size_t used_bytes_ = 0;
+  // What a snapshot has brought, until a major collection counts it, and how many there had been.
+  size_t restored_bytes_ = 0;
+  uint64_t collections_at_restore_ = 0;
   bool looks_for_spare_ = false;
   bool has_spare_ = false;
   bool has_waiters_ = false;

@@ -65,6 +65,9 @@ void SnapshotSeam::on_crowded(double share) {
 void SnapshotSeam::on_all_loaded() { evaluation_->guard_.set_held(false); }
 
 void SnapshotSeam::on_restored(std::string_view log) {
+  const heap::Heap& heap = evaluation_->machine_.heap();
+  evaluation_->restored_bytes_ = heap.old_bytes();
+  evaluation_->collections_at_restore_ = heap.statistics().major_collections;
   evaluation_->log_.append(log);
   evaluation_->context_.crew.summon_all();
 }

@@ -1,10 +1,11 @@
 """A node at one of the system's limits refuses work, and lives."""
 
+import json
 import os
 import re
 import resource
 
-from harness import ENDLESS, EXAMPLES, children_of, is_running, wait_for, workers_of
+from harness import ENDLESS, EXAMPLES, REPOSITORY, children_of, is_running, wait_for, workers_of
 from test_snapshots import HOLDING, await_snapshot
 
 ARGUMENTS = "import System.Environment\nmain = getArgs >>= print . length . concat\n"
@@ -65,3 +66,16 @@ def test_a_worker_for_which_the_zygote_is_refused_memory_has_not_crashed(make_cl
     limit_addresses(zygote, resource.RLIM_INFINITY)
     assert cause == "could not start: Cannot allocate memory"
     assert cluster.ok("result", "--wait", job) == "150\n"
+
+
+def test_a_node_counts_the_memory_of_a_restored_job_before_it_has_collected(make_cluster):
+    cluster = make_cluster(1, "--threads=1", "--node-memory=256M")
+    job = cluster.submit("--time-limit=150", REPOSITORY / "tests/cluster/open/programs/Hold.hs", "--", 48, 10**6)
+    await_snapshot(cluster, job, 1 << 20, count=2)
+    node = cluster.members()["node0"]["pid"]
+    cluster.kill("node0")
+    wait_for(lambda: not is_running(node) and not cluster.node_names(), "the node to end")
+    cluster.restart("node0")
+    wait_for(lambda: any(one["live_bytes"] >= 48 << 20 for one in json.loads(cluster.ok("cluster", "nodes", "--json"))),
+             "the node to count it")
+    wait_for(lambda: cluster.status(job)["stats"].get("rollbacks", 0) > 0, "the rollback to be told")
