@@ -180,6 +180,18 @@ def test_only_the_owner_resumes_and_only_a_job_that_stopped_with_a_snapshot(make
     assert "no snapshot" in cluster.fails(1, "resume", saved)
 
 
+def test_a_revocation_takes_a_last_snapshot(make_cluster, program, tmp_path):
+    cluster = make_cluster(1, "--threads=1", "--node-memory=1G", LAZULI_SNAPSHOT_MILLISECONDS=3_600_000)
+    cluster.ok("user", "add", "ada", "--output", tmp_path / "old")
+    job = Lazuli(LAZULI_CLUSTER=tmp_path / "old").submit("--time-limit=150", program(COUNTING), "--", 10, 100_000)
+    wait_for(lambda: (cluster.status(job)["progress"]["snapshot_age_seconds"] or 0) > 3, "work that is worth keeping")
+    cluster.ok("user", "revoke", "ada")
+    assert cluster.status(job)["state"] == "cancelled"
+    cluster.ok("user", "add", "ada", "--output", tmp_path / "new")
+    heir = Lazuli(LAZULI_CLUSTER=tmp_path / "new").ok("resume", job, "--time-limit=150").strip()
+    wait_for(lambda: f"job {heir} goes back to a snapshot" in cluster.log("node0"), "the heir")
+
+
 def test_the_best_so_far_outlives_a_cancellation_and_is_resumed(make_cluster):
     cluster = make_cluster(2, "--threads=1")
 

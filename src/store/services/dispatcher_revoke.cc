@@ -15,6 +15,7 @@ bool Dispatcher::seems_revoked(const Job& job) const {
 }
 
 Task<> Dispatcher::cancel(JobPointer job) {
+  co_await await_last_snapshot(job->id);
   Outcome outcome;
   outcome.set_kind(Outcome::CANCELLED);
   outcome.set_error(fmt::format("the credential of {} was revoked", job->record.user()));
