@@ -11,8 +11,11 @@ Cases: ledger-13, by a tester, a model, and K44.
 
 The other way is to give each worker an identity of its own. That needs no new run, but changes every address, the roster and the relay, where a mistake gives wrong answers.
 
-**What is left.** A job that can take no snapshot goes on without the node.
+While snapshots fail, a new run also costs the work that is in none. The root ends the run all the same once it has lost more than that. This can happen only if over half of the nodes are out,
+so such a job takes at most about twice as long for them, where it could take as many times as it had nodes.
 
-**Cost.** One snapshot and one restore.
+**Still open.** A job that can take no snapshot goes on without those nodes if they are half or fewer. To start again would be slower.
 
-**Test.** `WorkerDeath.ALongJobGetsTheNodeBack`.
+**Cost.** One snapshot and one restore. A job that starts again without a snapshot may have been about to end.
+
+**Tests.** `WorkerDeath.ALongJobGetsTheNodeBack` and `WorkerDeath.AJobWithoutSnapshots*`. `WorkerDeath.OrElseGetsTheNodeBack*` is expected to fail.

@@ -2,7 +2,7 @@
 // cannot join the same run again, but they join the next. For the root. Not thread-safe.
 //
 // It waits until going without them has cost more than a new run would, so a job that is nearly done just
-// ends.
+// ends. If snapshots fail, a new run also costs all the work that is in none.
 #pragma once
 
 #include <cstdint>
@@ -13,15 +13,21 @@ namespace lazuli::node {
 
 class LostWorkers {
  public:
-  explicit LostWorkers(uint64_t rollbacks) : rollbacks_(rollbacks) {}
+  LostWorkers(uint64_t rollbacks, uint64_t earlier_starts)
+      : rollbacks_(rollbacks), earlier_starts_(static_cast<double>(earlier_starts)) {}
 
-  // Takes the run's counters so far. Returns whether a new run is due.
-  bool note(const store::Stats& all, size_t nodes);
+  enum class NewRun : uint8_t { kNotYet, kAfterSnapshot, kEvenWithout };
+
+  // Takes the run's counters so far.
+  NewRun note(const store::Stats& all, size_t nodes);
 
  private:
   uint64_t rollbacks_;
+  double earlier_starts_;
   double evaluated_seconds_ = 0;
-  double lost_seconds_ = 0;  // How much further the run would be with them.
+  double lost_seconds_ = 0;     // How much further the run would be with them.
+  double unsaved_seconds_ = 0;  // Likewise, how far it has come since its last snapshot.
+  double snapshots_ = 0;
 };
 
 }  // namespace lazuli::node

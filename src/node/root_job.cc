@@ -81,7 +81,7 @@ RootJob::RootJob(const Context& context, RunId run, const store::RootOrder& orde
       earlier_cpu_seconds_(order.spent().cpu_seconds()),
       last_pulse_(now),
       pulse_interval_(kFirstPulse),
-      lost_workers_(order.rollbacks()),
+      lost_workers_(order.rollbacks(), order.earlier_starts()),
       director_(context, order, mutable_spec(), tree(), gathering()) {
   context.blocks.open(run, job_, split_hashes(spec().blocks()), 0, {});
   count_members(tree().roster().size());
@@ -184,9 +184,12 @@ void RootJob::on_counted(Time now) {
   const wire::Tally tally = total(now);
   context().store.report(job_, tally.stats(), tally.progress());
   director_.on_counted(own_tally().stats(), tally.stats(), now);
-  if (most_commits_ == UINT64_MAX && lost_workers_.note(tally.stats(), tree().roster().size())) {
+  const LostWorkers::NewRun due = lost_workers_.note(tally.stats(), tree().roster().size());
+  if (most_commits_ == UINT64_MAX && due != LostWorkers::NewRun::kNotYet) {
     most_commits_ = director_.commits() + 1;
     gathering().ask_for_cut();
+  } else if (due == LostWorkers::NewRun::kEvenWithout && director_.has_last_cut_failed()) {
+    most_commits_ = director_.commits();
   }
   if (pulses_until_trace_ == 0) return;
   if (--pulses_until_trace_ > 0) return;

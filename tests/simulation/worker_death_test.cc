@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "simulation/trial.h"
+#include "simulation/known_bug.h"
+#include "simulation/snapshot_site.h"
 
 namespace lazuli::simulation {
 namespace {
@@ -13,7 +14,7 @@ const Program& queens() {
 }
 
 // Returns whether it had one.
-bool crash_worker(Trial& trial, size_t node) {
+bool crash_worker(Cluster& trial, size_t node) {
   const std::vector<SimWorker*>& workers = trial.node(node)->workers();
   if (workers.empty() || workers.back()->evaluation() == nullptr) return false;
   workers.back()->crash();
@@ -44,6 +45,31 @@ TEST(WorkerDeath, ALongJobGetsTheNodeBack) {
   trial.finish();
   EXPECT_EQ(trial.answer().output, "724\n");
   EXPECT_EQ(trial.stats().restarts(), 0);
+}
+
+// Of four nodes, which have no disks. The root's part is too large for the replicas.
+size_t workers_in_the_end_without_snapshots(size_t deaths) {
+  static const Program kProgram = hoards(1, 16, 1'200'000, 1'000'000'000);
+  SnapshotSite site(kProgram, {.adjust = [](size_t /*node*/, node::Settings& settings) {
+                      settings.snapshots.vault.folder.clear();
+                      settings.snapshots.interval = 1h;
+                    }});
+  site.run_for(10s);
+  for (size_t steps = 1; steps <= deaths; ++steps) EXPECT_TRUE(crash_worker(site, site.beside_root(steps)));
+  site.run_for(1min);
+  EXPECT_EQ(site.root_job()->director().saved_work(), 0s);
+  size_t workers = 0;
+  for (size_t node = 0; node < site.size(); ++node) workers += site.heaps(node).size();
+  return workers;
+}
+
+TEST(WorkerDeath, AJobWithoutSnapshotsStartsAgainOnceThatIsCheaper) {
+  EXPECT_EQ(workers_in_the_end_without_snapshots(3), 4);
+}
+
+TEST(WorkerDeath, OrElseGetsTheNodeBackInTheSameRun) {
+  const size_t workers = workers_in_the_end_without_snapshots(1);
+  KNOWN_BUG(EXPECT_EQ(workers, 4), "workers");
 }
 
 TEST(WorkerDeath, AtTheRootTheJobStartsAgainAndItsLogSaysWhy) {
