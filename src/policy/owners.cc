@@ -24,7 +24,8 @@ bool spreads(const TableRound& round) {
   constexpr Duration kLongSpark = 500ms;
   constexpr Duration kAmpleWork = 50ms;
   if (const std::optional<uint64_t> any = whim()) return *any % 4 != 0;
-  return round.shards > kFewShards || (round.spark_age >= kLongSpark && round.waiting_work < kAmpleWork);
+  return round.shards > kFewShards ||
+         (round.spark_age >= kLongSpark && (round.is_demanded || round.waiting_work < kAmpleWork));
 }
 
 bool offers_help(Duration took) {

@@ -16,6 +16,7 @@ struct TableRound {
   size_t shards = 0;
   Duration spark_age = Duration::max();  // Of the task that makes it, unless that is `main`.
   Duration waiting_work{};               // In the sparks that wait on its node.
+  bool is_demanded = false;              // `main` waits for it, and may never need those.
 };
 
 // Whether a round has owners beyond its maker's node. Where each of many sparks makes modest tables, the

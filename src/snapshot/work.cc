@@ -1,26 +1,16 @@
 #include "snapshot/work.h"
 
+#include "sched/local/rank_bytes.h"
+
 namespace lazuli::snapshot {
 namespace {
 
 using sched::Rank;
+using sched::read_rank;
 using sched::SparkQueue;
 using sched::TaskRecord;
 
 enum Item : uint8_t { kRoot, kTask, kAttempt, kSpark, kScout };
-
-void write_rank(ByteWriter& out, const Rank& rank) {
-  out.varint(rank.depth_words);
-  out.varint(rank.steps.size());
-  for (const uint64_t step : rank.steps) out.word(step);
-}
-
-Rank read_rank(ByteReader& in) {
-  Rank rank{.depth_words = in.varint()};
-  rank.steps.resize(in.count());
-  for (uint64_t& step : rank.steps) step = in.word();
-  return rank;
-}
 
 }  // namespace
 

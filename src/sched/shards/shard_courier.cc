@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "policy/owners.h"
+#include "sched/local/rank_bytes.h"
 
 namespace lazuli::sched {
 namespace {
@@ -65,14 +66,18 @@ Value ShardCourier::place(Value thunks, uint64_t exchange, table::Role role) {
   const bool are_targets = role == table::Role::kTargets;
   const bool has_plan = are_targets && find_plan(exchange);
   const TaskRecord* task = scheduler_.tasks().held();
+  const bool is_demanded = task != nullptr && Tasks::urgency(*task) == Urgency::kDemanded;
+  // A shard is needed no sooner than its maker.
+  const Rank rank = is_demanded || task == nullptr ? Rank::awaited() : task->turn_rank();
   const Time now = clock_.read({});
   Duration age{};  // Targets whose sources have stayed stay too, if they may.
   if (task != nullptr && (!are_targets || exchange == 0))
     age = task->is_root ? Duration::max() : task->began_at == Time{} ? age : now - task->began_at;
   const std::scoped_lock lock(mutex_);
   const Duration work = now < waiting_work_seen_at_ + kWorkMemory ? waiting_work_ : Duration{};
-  if (!has_plan && !policy::spreads({thunks.header().pointer_count(), age, work})) return table::kNotYet;
-  rounds_.push_back({{machine_.heap(), thunks}, exchange, make_wait(), role, age});
+  if (!has_plan && !policy::spreads({thunks.header().pointer_count(), age, work, is_demanded}))
+    return table::kNotYet;
+  rounds_.push_back({{machine_.heap(), thunks}, exchange, make_wait(), role, age, is_demanded, rank});
   tell_loop();
   return rounds_.back().wait.get();
 }
@@ -171,14 +176,14 @@ std::shared_ptr<const ShardPlan> ShardCourier::find_plan(uint64_t exchange) {
 // The loop's part.
 
 // Targets wait for the letters that are still here.
-void ShardCourier::start(std::span<const Value> thunks, table::Role role, uint64_t exchange,
+void ShardCourier::start(std::span<const Value> thunks, table::Role role, const Rank& rank, uint64_t exchange,
                          std::shared_ptr<const ShardPlan> plan, Time now) {
   const bool are_sources = plan && role != table::Role::kTargets;
-  if (plan) exchanges_[exchange] = std::make_shared<OpenExchange>(exchange, std::move(plan), role, now);
+  if (plan) exchanges_[exchange] = std::make_shared<OpenExchange>(exchange, std::move(plan), role, rank, now);
   if (are_sources) {
     tasks_.start_sources(thunks, *exchanges_.at(exchange));
   } else {
-    tasks_.start(thunks, role);
+    tasks_.start(thunks, role, rank);
     letters_.flush();
   }
   if (exchanges_.size() > kMaxExchanges)
@@ -291,7 +296,7 @@ std::shared_ptr<const ShardPlan> ShardCourier::plan_for_held_mail(const Round& r
 void ShardCourier::begin(const Round& round, Time now) {
   const std::span<const Value> all = round.thunks.get().pointers();
   const std::shared_ptr<const ShardPlan> earlier = find_plan(round.exchange);
-  if (!earlier && !policy::spreads({all.size(), round.spark_age, waiting_work_}))
+  if (!earlier && !policy::spreads({all.size(), round.spark_age, waiting_work_, round.is_demanded}))
     return machine_.resolve(round.wait.get(), table::kNotYet);
   const std::shared_ptr<const ShardPlan> late = earlier ? nullptr : plan_for_held_mail(round);
   const std::vector<net::Peer> owners = owners_of(round, late ? late.get() : earlier.get());
@@ -300,6 +305,7 @@ void ShardCourier::begin(const Round& round, Time now) {
                         : late;
   ByteWriter head = begin_message(ShardMessage::kAssign);
   head.byte(static_cast<uint8_t>(round.role));
+  write_rank(head, round.rank);
   head.word(plan ? round.exchange : 0);
   if (plan) plan->write(head);
 
@@ -323,7 +329,7 @@ void ShardCourier::begin(const Round& round, Time now) {
                                         [&](const table::Piece& whole) { distribute(*plan, whole); });
   std::vector<Value>& own = shares[self_];
   drop_taken(own);
-  start(own, round.role, round.exchange, plan, now);
+  start(own, round.role, round.rank, round.exchange, plan, now);
   spdlog::trace("round at {:.6f}: exchange {:x}, {} shards, {} here",
                 seconds(clock_.read({}).time_since_epoch()), round.exchange, all.size(), own.size());
   ++counters_.rounds;
@@ -332,17 +338,18 @@ void ShardCourier::begin(const Round& round, Time now) {
 
 void ShardCourier::on_assign(const net::Peer& from, ByteReader& in, Time now) {
   const auto role = static_cast<table::Role>(in.byte());
+  const Rank rank = read_rank(in);
   const uint64_t exchange = in.word();
   const auto plan = exchange == 0 ? nullptr : std::make_shared<const ShardPlan>(from, in);
   const std::vector<Value> thunks = in.done() ? std::vector<Value>() : heap_.borrow(from, in.rest());
-  start(thunks, role, exchange, plan, now);
+  start(thunks, role, rank, exchange, plan, now);
 }
 
 void ShardCourier::on_share(const net::Peer& from, ByteReader& in) {
   const std::shared_ptr<OpenExchange> exchange = find(in.word());
   const std::vector<Value> thunks = heap_.borrow(from, in.rest());
   if (exchange) return tasks_.start_sources(thunks, *exchange);
-  tasks_.start(thunks, table::Role::kGuess);
+  tasks_.start(thunks, table::Role::kGuess, Rank::last());
 }
 
 void ShardCourier::end(uint64_t exchange) {

@@ -73,6 +73,8 @@ class ShardCourier : private table::Courier {
     heap::Handle wait;
     table::Role role{};
     Duration spark_age{};
+    bool is_demanded = false;
+    Rank rank;
   };
   // For pieces, or without a claim for room to post.
   struct Wait {
@@ -102,7 +104,7 @@ class ShardCourier : private table::Courier {
   std::shared_ptr<OpenExchange> find(uint64_t exchange);
   std::shared_ptr<const ShardPlan> find_plan(uint64_t exchange);
 
-  void start(std::span<const Value> thunks, table::Role role, uint64_t exchange,
+  void start(std::span<const Value> thunks, table::Role role, const Rank& rank, uint64_t exchange,
              std::shared_ptr<const ShardPlan> plan, Time now);
   [[nodiscard]] std::vector<net::Peer> owners_of(const Round& round, const ShardPlan* plan) const;
   std::shared_ptr<const ShardPlan> plan_for_held_mail(const Round& round);

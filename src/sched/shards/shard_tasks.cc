@@ -12,19 +12,19 @@ constexpr uint64_t kMostHops = 8;
 
 }  // namespace
 
-// Stealing never moves a task that has been started. Guesses come after all other shards.
-std::vector<Stamp> ShardTasks::start(std::span<const Value> thunks, table::Role role) {
+// Stealing never moves a task that has been started. Guesses come after their maker's other shards.
+std::vector<Stamp> ShardTasks::start(std::span<const Value> thunks, table::Role role, const Rank& maker) {
   const uint64_t depth = role == table::Role::kGuess ? 0 : 1;
   std::vector<Stamp> stamps;
   for (const Value thunk : thunks)
     stamps.push_back(
-        Tasks::stamp(tasks_.start(thunk, Rank::awaited().child(depth, started_++), Urgency::kSpeculative)));
+        Tasks::stamp(tasks_.start(thunk, maker.child(depth, started_++), Urgency::kSpeculative)));
   return stamps;
 }
 
 void ShardTasks::start_sources(std::span<const Value> thunks, OpenExchange& exchange) {
   exchange.unfinished += std::ssize(thunks);
-  std::ranges::copy(start(thunks, exchange.role), std::back_inserter(exchange.sources));
+  std::ranges::copy(start(thunks, exchange.role, exchange.rank), std::back_inserter(exchange.sources));
 }
 
 // The maker does not help. A source that came home would have no recipe, and would be lost with its input.

@@ -26,6 +26,7 @@ struct OpenExchange {
   const uint64_t number;
   const std::shared_ptr<const ShardPlan> plan;
   const table::Role role;
+  const Rank rank;  // Of its maker.
   const Time opened_at;
   std::atomic<int64_t> unfinished = 0;
   // These two are the loop's.
@@ -40,7 +41,7 @@ class ShardTasks {
       : machine_(machine), tasks_(tasks), heap_(heap), links_(links), self_(self) {}
 
   // These three need the evaluators stopped.
-  std::vector<Stamp> start(std::span<const Value> thunks, table::Role role);
+  std::vector<Stamp> start(std::span<const Value> thunks, table::Role role, const Rank& maker);
   void start_sources(std::span<const Value> thunks, OpenExchange& exchange);
   void answer_offers(Time now);
 
