@@ -58,7 +58,7 @@ Task<Reply> SnapshotService::answer(const SnapshotRequest& request) {
   if (request.list()) {
     for (const SnapshotSlot& slot : co_await list_for_root(job)) reply.add_data(slot.SerializeAsString());
   }
-  if (request.is_folder_unused()) reply.set_is_unused(is_folder_unused(job));
+  if (request.is_folder_unused()) reply.set_is_unused(co_await is_folder_unused(job));
   co_return reply;
 }
 
@@ -154,7 +154,7 @@ Task<bool> SnapshotService::bequeath(Slots bequest, Hash heir) {
 }
 
 // Only on evidence, since this replica may lack records.
-bool SnapshotService::is_folder_unused(const Hash& job) {
+Task<bool> SnapshotService::is_folder_unused(Hash job) {
   const auto names_it = [&](const Record& summary) {
     if (!is_snapshot(summary)) return false;
     if (summary.rank() >> kEpochBits != 0) return folder_of(summary.key()) == job;
@@ -163,10 +163,24 @@ bool SnapshotService::is_folder_unused(const Hash& job) {
   // Mostly the job is running, which its own records show.
   if (std::ranges::any_of(ledger_.scan(key_of(Kind::kSnapshot, job)), names_it) ||
       std::ranges::any_of(ledger_.scan(prefix_of(Kind::kSnapshot)), names_it))
-    return false;
+    co_return false;
+  // A restore of the replicas has undone it, and another may yet bring it back.
+  if (merger_.merged() && !ledger_.has_ended(job) && !ledger_.has(Kind::kJob, job) &&
+      !co_await quorum_.fetch(key_of(Kind::kJob, job)))
+    co_return co_await has_outlived(job, kOrphanMark);
   if (!merger_.merged() || !ledger_.has_ended(job))
     unavailable("this replica cannot tell whether the job has ended");
-  return true;
+  co_return true;
+}
+
+// It makes the mark if there is none.
+Task<bool> SnapshotService::has_outlived(Hash job, uint32_t mark_number) {
+  const std::string key = slot_key(job, mark_number);
+  const std::optional<Record> mark = ledger_.summary(key);
+  if (mark && clock_.unix_ms() < mark->rank() + kStoppedLife / 1ms) co_return false;
+  const View view = co_await quorum_.read({});
+  if (!mark) co_await quorum_.write(make_record(key, latest_clock(view), {}));
+  co_return mark.has_value() && earliest_clock(view) >= mark->rank() + kStoppedLife / 1ms;
 }
 
 void SnapshotService::on_stored(const Record& record) {
@@ -203,14 +217,9 @@ Task<> SnapshotService::sweep_job(Hash job) {
     if (ledger_.has(Kind::kJob, job)) co_return;
     if (co_await quorum_.fetch(key_of(Kind::kJob, job))) co_return;
   }
-  if (outcome < Outcome::PROGRAM_FAILURE) {
-    const std::string key = slot_key(job, outcome == Outcome::NONE ? kOrphanMark : kStopMark);
-    const std::optional<Record> mark = ledger_.summary(key);
-    if (mark && clock_.unix_ms() < mark->rank() + kStoppedLife / 1ms) co_return;
-    const View view = co_await quorum_.read({});
-    if (!mark) co_return co_await quorum_.write(make_record(key, latest_clock(view), {}));
-    if (earliest_clock(view) < mark->rank() + kStoppedLife / 1ms) co_return;
-  }
+  if (outcome < Outcome::PROGRAM_FAILURE &&
+      !co_await has_outlived(job, outcome == Outcome::NONE ? kOrphanMark : kStopMark))
+    co_return;
   std::vector<Record> blanks;
   for (uint32_t number = 0; number < kSnapshotSlots; ++number)
     blanks.push_back(make_record(slot_key(job, number), kDeletedRank, {}));

@@ -35,7 +35,8 @@ class SnapshotService {
   Task<> commit(Hash job, SnapshotSlot slot);
   Task<Slots> list(Hash job, bool must_be_sure = false);
   Task<Slots> list_for_root(Hash job);
-  bool is_folder_unused(const Hash& job);
+  Task<bool> is_folder_unused(Hash job);
+  Task<bool> has_outlived(Hash job, uint32_t mark_number);
 
   Task<> sweep_forever();
   Task<> sweep();

@@ -67,6 +67,18 @@ TEST_P(ShortReplica, DoesNotHaveTheFilesOfAStoppedJobRemoved) {
   EXPECT_FALSE(may_remove_files());
 }
 
+TEST_P(ShortReplica, LetsTheFilesOfAnUnknownJobGoAfterAWeekButNotThoseOfOneThatRuns) {
+  const Hash running = job_;
+  for (const Duration time : {0h, 6 * 24h, 8 * 24h}) {
+    for (size_t replica = 0; replica < kReplicas; ++replica) world_.store.set_clock(replica, time);
+    job_ = running;
+    EXPECT_FALSE(may_remove_files());
+    job_ = Hash::of("undone by a restore");
+    EXPECT_EQ(may_remove_files(), time > 7 * 24h);
+    disk_.room = SimDisk::Room::kNearlyFull;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Snapshots, ShortReplica, testing::Values(0, 1, 2));
 
 void commit_bytes(World& world, const Hash& job, size_t bytes) {
