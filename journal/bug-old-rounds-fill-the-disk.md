@@ -1,6 +1,6 @@
 # A loop over a table of constant size ran out of memory
 
-Cases: table-4, and K42, which is **open**. Found by the tester of tables, a model.
+Cases: table-4, and K42. Found by the tester of tables, a model.
 
 **How it showed.** After 58 turns of `unionWith t (regroup t)` on three nodes of 48M, the job started again without sparks.
 
@@ -15,5 +15,7 @@ Cases: table-4, and K42, which is **open**. Found by the tester of tables, a mod
 
 **Tests.** `Exchanges.OldRoundsDoNotFillTheDisk`, `OnDisk.TheOldestSparesLeaveHalfOfItFree`.
 
-**Open: K42.** The maker still keeps those shards while it has room (`test_old_rounds_are_released`). Giving up indirect recipes at once would end that, but a lost shard of a union
-is repaired through just that chain, so a kill would then cost a rollback on a node with memory to spare. It was not tried.
+**K42.** The maker still kept those shards while it had room. Giving up all indirect recipes would not do, since a lost shard of a union is repaired through just that chain.
+But a recipe whose exchange has lost its lease has no spare, and could only repeat every round from the first. Those now go once recipes pin 8 MiB.
+
+So a lost spare, as after the deaths of two partners, sends a large job back to a snapshot, where its maker used to repeat all rounds alone. The test is `test_old_rounds_are_released`.

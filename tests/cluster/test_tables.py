@@ -6,7 +6,7 @@ import signal
 
 import pytest
 from harness import REPOSITORY, wait_for
-from known_bugs import TRIES, known_bug
+from known_bugs import known_bug
 
 BENCH = REPOSITORY / "bench/tables"
 ENTRIES = {entry["name"]: entry for entry in json.loads((BENCH / "manifest.json").read_text())}
@@ -134,13 +134,11 @@ def test_a_table_of_twice_the_nodes_memory_is_made_from_a_list(make_cluster, pro
     assert cluster.ok("run", "--time-limit=100", main) == "4194304\n"
 
 
-@known_bug("recipes keep the maker's shards of every round")
 def test_old_rounds_are_released(make_cluster):
     cluster = make_cluster(2, "--threads=1")
-    for _ in TRIES:
-        job = cluster.submit(BENCH / "regroup/Main.hs", "--", "even", 200_000, 40)
-        cluster.ok("result", "--wait", job)
-        assert cluster.status(job)["stats"]["max_node_live_bytes"] < 40e6
+    job = cluster.submit(BENCH / "regroup/Main.hs", "--", "even", 200_000, 40)
+    cluster.ok("result", "--wait", job)
+    assert cluster.status(job)["stats"]["max_node_live_bytes"] < 40e6
 
 
 # 32 million pairs, for a table of 16 MB.

@@ -36,6 +36,8 @@ add_test(NAME simulation_eager_idioms COMMAND simulate --seeds 120 --shapes idio
 add_test(NAME simulation_eager_memos COMMAND simulate --seeds 72 --shapes memos)
 set_tests_properties(simulation_eager simulation_eager_alikes simulation_eager_rollbacks simulation_eager_idioms
                      simulation_eager_memos PROPERTIES ENVIRONMENT LAZULI_SWITCHES=+eager,+audit)
+add_test(NAME simulation_overflow COMMAND simulate --seeds 70 --faults rollbacks)
+set_tests_properties(simulation_overflow PROPERTIES ENVIRONMENT LAZULI_SWITCHES=+overflow)
 add_test(NAME simulation_streams COMMAND simulate --seeds 110 --shapes streams)
 add_test(NAME simulation_charts COMMAND simulate --seeds 80 --shapes charts)
 add_test(NAME simulation_costly_cell COMMAND simulate --seeds 1000 --faults none --shapes "charts hot")
@@ -43,7 +45,7 @@ add_test(NAME simulation_minimise COMMAND simulate --seeds 120 --faults rollback
 add_test(NAME simulation_policies_off COMMAND simulate --first 1000 --seeds 100 --policies off)
 add_test(NAME simulation_policies_random COMMAND simulate --first 2000 --seeds 200 --policies random)
 
-foreach(subject rollback scheduling memory spill memo laziness delivery search lone_node worker_death)
+foreach(subject rollback scheduling memory spill memo laziness delivery search lone_node worker_death tables)
   add_executable(${subject}_test ${subject}_test.cc)
   target_link_libraries(${subject}_test PRIVATE simulation GTest::gmock GTest::gtest_main)
   add_dependencies(${subject}_test lazuli-compile)

@@ -53,6 +53,7 @@ size_t workers_in_the_end_without_snapshots(size_t deaths) {
   SnapshotSite site(kProgram, {.adjust = [](size_t /*node*/, node::Settings& settings) {
                       settings.snapshots.vault.folder.clear();
                       settings.snapshots.interval = 1h;
+                      settings.safe_points_per_run = 5000;
                     }});
   site.run_for(10s);
   for (size_t steps = 1; steps <= deaths; ++steps) EXPECT_TRUE(crash_worker(site, site.beside_root(steps)));

@@ -136,10 +136,11 @@ overSpans ticket depth table !nothing work = keeping table $ overZones ticket de
   View _ Empty -> Box nothing
   view -> Box (work zone $! spans zone (open zone view))
 
--- | Has the first argument live until the second has been evaluated.
+-- | Has the first argument live until the second has been evaluated. It goes to a primitive, or else the optimiser
+-- would drop the fields that nothing reads, such as a table's leases.
 keeping :: a -> b -> b
 {-# NOINLINE keeping #-}
-keeping kept result = result `pseq` kept `pseq` result
+keeping kept result = result `pseq` mailMisses kept `pseq` result
 
 -- | A few entries may be much work, so they are a part each.
 parts :: Int -> [Span] -> [[Span]]

@@ -17,6 +17,7 @@ constexpr size_t kMaxSightedBytes = size_t{8} << 20;
 constexpr size_t kLargeBytes = size_t{16} << 10;
 constexpr size_t kWatchedBytes = size_t{2} << 20;
 constexpr size_t kRunawayBytes = size_t{16} << 20;
+constexpr size_t kMostChainBytes = size_t{8} << 20;
 constexpr uint32_t kRunawayRises = 2;
 
 // A link is a constructor. It points to the rest of the route, and a fork also to a second rest.
@@ -59,7 +60,7 @@ bool Routes::is_full(Value route) const {
 }
 
 void Routes::set_recipe(Value link, Value thunk) {
-  link.raw(kFirst) = young_.emplace_back(recipes_.add({.anchor = link, .thunk = thunk}));
+  link.raw(kFirst) = young_.emplace_back(recipes_.add({.anchor = link, .thunk = thunk, .lease = lease_}));
 }
 
 Value Routes::from_recipe(Value thunk) {
@@ -77,6 +78,11 @@ Value Routes::to_variables(Value loan_route, Header thunk) {
   const Value variables = heap_.allocate(Header::make(Kind::Array, thunk.pointer_count()));
   std::ranges::copy(recipe->pointers(), variables.pointers().begin());
   return from_recipe(variables);
+}
+
+void Routes::use_lease(uint64_t lease) {
+  lease_ = lease;
+  if (lease != 0) leases_.insert(lease);
 }
 
 Value Routes::through_peer(PeerId peer, Address address, Value rest) {
@@ -186,14 +192,17 @@ std::deque<Sighting> Routes::take_sightings() {
 
 void Routes::yield_large() {
   take_sightings();
-  yield_if([](const Recipe& recipe) { return recipe.growth.last_bytes() >= kLargeBytes; });
+  yield_if(
+      [&](const Recipe& recipe) { return recipe.growth.last_bytes() >= kLargeBytes && !is_leased(recipe); });
 }
 
 void Routes::yield_indirect() {
-  yield_if([](const Recipe& recipe) { return recipe.is_indirect; });
+  yield_if([&](const Recipe& recipe) {
+    return recipe.is_indirect || (recipe.growth.last_bytes() >= kLargeBytes && is_leased(recipe));
+  });
 }
 
-void Routes::yield_if(bool (*test)(const Recipe&)) {
+void Routes::yield_if(const auto& test) {
   for (const Id id : recipes_.ids()) {
     if (test(recipes_[id])) recipes_.erase(id);
   }
@@ -207,6 +216,7 @@ void Routes::begin_collection(const heap::Collector& collector) {
   unreached_ = recipes_.ids();
   for (const Id id : unreached_) recipes_[id].is_indirect = !collector.survives(recipes_[id].anchor);
   has_rising_recipe_ = false;
+  pinned_bytes_ = 0;
 }
 
 bool Routes::trace_recipes(heap::Collector& collector) {
@@ -235,12 +245,18 @@ bool Routes::trace_reached_recipes(heap::Collector& collector) {
   return std::erase_if(unreached_, [&](Id id) {
            Recipe& recipe = recipes_[id];
            if (!collector.survives(recipe.anchor)) return false;
+           const bool is_spent = recipe.lease != 0 && recipe.is_indirect && !is_leased(recipe);
+           if (is_spent && collector.is_major() && pinned_bytes_ > kMostChainBytes) {
+             recipes_.erase(id);
+             return true;
+           }
            const size_t before = collector.is_major() ? collector.kept_bytes() : 0;
            collector.trace(recipe.thunk);
-           const bool yields =
-               collector.is_major() && recipe.growth.is_runaway(collector.kept_bytes() - before);
+           const size_t bytes = collector.is_major() ? collector.kept_bytes() - before : 0;
+           pinned_bytes_ += bytes;
+           const bool yields = collector.is_major() && recipe.growth.is_runaway(bytes);
            has_rising_recipe_ = has_rising_recipe_ || recipe.growth.is_rising();
-           if (yields) {
+           if (yields && !is_leased(recipe)) {
              recipes_.erase(id);
            } else if (collector.is_young(recipe.anchor) || collector.is_young(recipe.thunk)) {
              young_.push_back(id);

@@ -16,8 +16,14 @@
 // and all that lies below a cut shares one repair of what lies above it.
 //
 // A recipe is kept only while a route starts from it, and yields if it pins ever more memory.
+//
+// Note [Leased recipes]
+// The recipe of a table's shard leads to the round before, and so on back to the first. While its *lease*
+// lasts, it needs none of that: it is the way to a spare (see Note [Spares]), and the last to yield. After
+// that it could only repeat all those rounds on one node, so a chain of such recipes is kept short.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 #include <absl/hash/hash.h>
 
@@ -72,6 +78,10 @@ class Routes {
   // variables.
   Value to_variables(Value loan_route, Header thunk);
 
+  // For the recipes that are made until the next call. 0 is none.
+  void use_lease(uint64_t lease);
+  void end_lease(uint64_t lease) { leases_.erase(lease); }
+
   // Asks the peer first, and then follows `rest`.
   Value through_peer(PeerId peer, Address address, Value rest);
   // Gives the empty route if that one has grown too long.
@@ -106,10 +116,12 @@ class Routes {
   void add_sighting(Sighting sighting);
   std::deque<Sighting> take_sightings();
 
-  // Gives up the sightings, and the recipes that pinned much at the last major collection.
+  // Gives up the sightings, and the recipes that pinned much at the last major collection, unless
+  // they are leased.
   void yield_large();
   // Gives up those that only other recipes reached then. A chain of them can pin any amount, although each
-  // seems small: they share what they pin, and what has been spilled is not counted.
+  // seems small: they share what they pin, and what has been spilled is not counted. Leased ones that pin
+  // much go too.
   void yield_indirect();
 
   [[nodiscard]] size_t bytes() const {
@@ -129,12 +141,14 @@ class Routes {
     Value thunk;
     Growth growth;
     bool is_indirect = false;
+    uint64_t lease = 0;
   };
 
   Value make_link(uint32_t kind, Value rest, uint64_t first, uint64_t second);
   [[nodiscard]] bool is_full(Value route) const;
   void set_recipe(Value link, Value thunk);
-  void yield_if(bool (*test)(const Recipe&));
+  [[nodiscard]] bool is_leased(const Recipe& recipe) const { return leases_.contains(recipe.lease); }
+  void yield_if(const auto& test);
   bool trace_reached_recipes(heap::Collector& collector);
   void trace_sightings(heap::Collector& collector);
   Anchor read_anchor(Value link, Path path);
@@ -147,6 +161,9 @@ class Routes {
   size_t young_sightings_ = 0;  // The last so many. The others hold nothing young.
   bool has_traced_sightings_ = false;
   uint64_t births_ = 0;
+  absl::flat_hash_set<uint64_t> leases_;
+  uint64_t lease_ = 0;
+  size_t pinned_bytes_ = 0;  // By all recipes, so far in this major collection.
   bool has_rising_recipe_ = false;
   bool was_used_ = false;
 };

@@ -319,7 +319,7 @@ void ShardCourier::begin(const Round& round, Time now) {
     drop_taken(thunks);
     if (owner == self_ || (thunks.empty() && !plan)) continue;
     ByteWriter out = head;
-    if (!thunks.empty()) out.raw(heap_.lend(thunks, owner));
+    if (!thunks.empty()) out.raw(spares_.lend(round.exchange, thunks, owner));
     counters_.shards_lent += thunks.size();
     links_.send_about_shards(owner, out.take(), net::Priority::kUrgent);
   }

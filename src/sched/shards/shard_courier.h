@@ -123,7 +123,7 @@ class ShardCourier : private table::Courier {
   const net::Peer self_;
   std::atomic<bool> has_peers_;
   Letters letters_{links_, machine_.heap().limit_bytes()};
-  ShardSpares spares_{machine_, links_, letters_, self_};
+  ShardSpares spares_{machine_, heap_, links_, letters_, self_};
   std::atomic<bool> has_news_ = false;
 
   std::mutex mutex_;  // For all up to the loop's, which needs it only while evaluators run.

@@ -2,11 +2,14 @@
 
 #include <utility>
 
+#include "graph/crossings.h"
+#include "graph/tables.h"
+
 namespace lazuli::sched {
 
-ShardSpares::ShardSpares(machine::Machine& machine, ShardLinks& links, Letters& letters,
-                         const net::Peer& self)
-    : machine_(machine), links_(links), letters_(letters), self_(self) {
+ShardSpares::ShardSpares(machine::Machine& machine, graph::GlobalHeap& heap, ShardLinks& links,
+                         Letters& letters, const net::Peer& self)
+    : machine_(machine), heap_(heap), links_(links), letters_(letters), self_(self) {
   machine_.heap().add_roots(this);
 }
 
@@ -55,6 +58,14 @@ void ShardSpares::sweep(heap::Collector& collector) {
   });
 }
 
+std::string ShardSpares::lend(uint64_t exchange, std::span<const Value> thunks, const net::Peer& owner) {
+  graph::Routes& routes = heap_.innards().tables.routes;
+  routes.use_lease(leases_.contains(exchange) ? exchange : 0);
+  std::string loan = heap_.lend(thunks, owner);
+  routes.use_lease(0);
+  return loan;
+}
+
 void ShardSpares::step(const ShardOwners& owners) {
   has_news_ = false;
   for (const Recall& recall : std::exchange(recalls_, {})) {
@@ -69,6 +80,7 @@ void ShardSpares::step(const ShardOwners& owners) {
   std::map<net::Peer, ByteWriter> messages;
   for (const auto& [exchange, plan] : std::exchange(expired_, {})) {
     machine_.tables().spares().forget(exchange);
+    heap_.innards().tables.routes.end_lease(exchange);
     for (const net::Peer& node : plan->nodes())
       if (node != self_ && owners.is_able(node))
         messages.try_emplace(node, begin_message(ShardMessage::kForget)).first->second.word(exchange);

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <vector>
 
+#include "graph/global_heap.h"
 #include "machine/machine.h"
 #include "sched/shards/letters.h"
 #include "sched/shards/shard_owners.h"
@@ -18,7 +19,8 @@ namespace lazuli::sched {
 
 class ShardSpares : private heap::Roots {
  public:
-  ShardSpares(machine::Machine& machine, ShardLinks& links, Letters& letters, const net::Peer& self);
+  ShardSpares(machine::Machine& machine, graph::GlobalHeap& heap, ShardLinks& links, Letters& letters,
+              const net::Peer& self);
   ~ShardSpares() override;
 
   void keep(const ShardPlan& plan, uint64_t exchange, table::Zone zone, std::span<const table::Piece> pieces);
@@ -28,7 +30,9 @@ class ShardSpares : private heap::Roots {
   bool recall(uint64_t exchange, table::Zone zone, uint64_t reply);
 
   [[nodiscard]] bool has_news() const { return has_news_; }
-  // With the evaluators stopped.
+  // These two need the evaluators stopped. The first is GlobalHeap::lend(), under the exchange's lease if it
+  // has one by now. See Note [Leased recipes].
+  std::string lend(uint64_t exchange, std::span<const Value> thunks, const net::Peer& owner);
   void step(const ShardOwners& owners);
   // For the kinds from kSpare on. Throws Error.
   void on_message(const net::Peer& from, ShardMessage kind, ByteReader& in);
@@ -50,6 +54,7 @@ class ShardSpares : private heap::Roots {
   void deliver(uint64_t reply, std::string_view letter);
 
   machine::Machine& machine_;
+  graph::GlobalHeap& heap_;
   ShardLinks& links_;
   Letters& letters_;
   const net::Peer self_;
