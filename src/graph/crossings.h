@@ -76,6 +76,7 @@ class CrossingsWriter {
   Innards heap_;
   Keep keep_;
   ByteWriter constants_;
+  ByteWriter trees_;
   ByteWriter exports_;
   ByteWriter links_;
   ByteWriter imports_;

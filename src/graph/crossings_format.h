@@ -3,6 +3,7 @@
 //   peers      each net::Peer, the writer first
 //   readers    the peers that had holds or loans
 //   constants  at the root: each one's code and value
+//   trees      at the root: the recipe and the value of each that it has sent
 //   exports    an ExportName, and the value
 //   links      a LinkKind, and then: the recipe; the rest, a field and a count; or two rests
 //   imports    an ImportRole, the route, the exporter and an ExportName

@@ -46,6 +46,10 @@ void CrossingsJoiner::add_part(std::string_view bytes, std::span<const Value> va
     heap_.constants[code] = {heap, item(values, in.varint())};
   }
   for (ByteReader in(part.sized()); !in.done();) {
+    const Value recipe = item(values, in.varint());
+    heap_.tables.trees.restore(recipe, item(values, in.varint()));
+  }
+  for (ByteReader in(part.sized()); !in.done();) {
     const Name name{writer, item(peers, in.varint()), in.varint(), in.varint()};
     const Value value = item(values, in.varint());
     exports_[name] = {{heap, value}, !value.is_evaluated() && value.kind() == Kind::Remote};
@@ -89,6 +93,7 @@ bool CrossingsJoiner::is_lent_selector(const Import& import) const {
 }
 
 void CrossingsJoiner::join_here() {
+  heap_.tables.trees.name();
   for (size_t number = 0; number < imports_.size(); ++number) {
     Import& import = imports_[number];
     const auto host = hosts_.find(std::get<0>(import.name));

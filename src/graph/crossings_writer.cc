@@ -22,6 +22,10 @@ CrossingsWriter::CrossingsWriter(Innards heap, Keep keep) : heap_(std::move(heap
       constants_.varint(code);
       constants_.varint(keep_(value));
     }
+    for (const TreeRecipes::Sent& tree : heap_.tables.trees.sent()) {
+      trees_.varint(keep_(tree.recipe));
+      trees_.varint(keep_(tree.value));
+    }
   }
 
   std::vector<Entry> held;
@@ -184,7 +188,7 @@ std::string CrossingsWriter::finish() {
   ByteWriter out;
   out.varint(peers_.size());
   for (const PeerId peer : peers_) heap_.tables.links.peer(peer).write(out);
-  for (const ByteWriter* section : {&readers, &constants_, &exports_, &links_, &imports_})
+  for (const ByteWriter* section : {&readers, &constants_, &trees_, &exports_, &links_, &imports_})
     out.sized(section->view());
   return out.take();
 }

@@ -23,6 +23,20 @@ TEST(Laziness, ATableOfLazyRowsTravelsAsItsRecipe) {
   EXPECT_GT(store::counter(stats, "findings_read"), 1000);
 }
 
+TEST(Laziness, SoItDoesAfterARestore) {
+  const Program program =
+      Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/charts/Main.hs", {"rows", "60"});
+  Trial trial(program, 4, 20ms);
+  trial.run_until_answered(kNever, [&] { return trial.snapshots() >= 2; });
+  trial.network().crash(trial.address(trial.root().value()));
+  for (const size_t node : {4, 5, 6}) trial.start_node(node);
+  trial.finish();
+  EXPECT_EQ(trial.answer(), program.evaluate());
+  EXPECT_EQ(store::counter(trial.stats(), "rollbacks"), 1);
+  EXPECT_GT(store::counter(trial.stats(), "trees_sent"), 0);
+  EXPECT_LT(store::counter(trial.stats(), "thunks_copied"), 100);
+}
+
 TEST(Laziness, RowsWithoutARecipeTravelTogether) {
   const store::Stats stats = run("begun", 100);
   EXPECT_GT(store::counter(stats, "thunks_copied"), 30'000);

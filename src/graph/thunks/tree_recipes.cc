@@ -24,6 +24,14 @@ void TreeRecipes::offer(Value recipe, Value value) {
     trees_.push_back({.value = value, .recipe = recipe, .code = tables_.code.of(recipe.header()).number});
 }
 
+void TreeRecipes::restore(Value recipe, Value value) {
+  trees_.push_back({.value = value,
+                    .recipe = recipe,
+                    .code = tables_.code.of(recipe.header()).number,
+                    .expires_at = kNever,
+                    .is_judged = true});
+}
+
 template <typename Test>
 void TreeRecipes::drop_if(const Test& test) {
   std::erase_if(trees_, [&](Tree& tree) {

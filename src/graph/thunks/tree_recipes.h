@@ -47,6 +47,9 @@ class TreeRecipes : private heap::Roots {
   // `recipe` is a copy of a cheap thunk that has made `value`. Nothing may enter it.
   void offer(Value recipe, Value value);
 
+  // For one that had been sent before a snapshot. It is not judged again.
+  void restore(Value recipe, Value value);
+
   // Gives addresses to the trees that may travel as recipes. Call it before packing.
   void name();
   [[nodiscard]] bool is_empty() const { return addresses_.empty(); }
