@@ -6,9 +6,12 @@
 #include <algorithm>
 
 #include "base/descriptor.h"
+#include "store/records/sqlite_files.h"
 
 namespace lazuli::store {
 namespace {
+
+constexpr off_t kIndexBytes = 32 << 10;
 
 uint64_t size_of(const std::filesystem::path& file) {
   std::error_code absent;
@@ -19,7 +22,7 @@ uint64_t size_of(const std::filesystem::path& file) {
 }  // namespace
 
 HeldRoom::HeldRoom(const std::filesystem::path& database)
-    : ballast_(database.parent_path() / "ballast"), log_(database.string() + "-wal") {
+    : ballast_(database.parent_path() / "ballast"), database_(database), log_(database.string() + "-wal") {
   measure();
 }
 
@@ -62,6 +65,7 @@ void HeldRoom::take() {
   measure();
   if (is_near_quota()) try_quota();
   const uint64_t bytes = std::min(kBallastBytes, free_bytes() / kStepBytes * kStepBytes);
+  if (available_bytes() >= kReserveBytes) make_spares();
   if (bytes <= ballast_bytes_) return;
   const Descriptor ballast(open(ballast_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   // Each step by itself, since btrfs frees nothing of an allocation while a part of it is in use.
@@ -70,6 +74,23 @@ void HeldRoom::take() {
   }
   measure();
   if (is_near_quota()) try_quota();
+}
+
+void HeldRoom::make_spares() const {
+  if (size_of(ballast_.string() + "-shm") != 0) return;
+  const auto opened = [this](const char* suffix) {
+    return Descriptor(open((ballast_.string() + suffix).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  };
+  fallocate(opened("-wal").get(), FALLOC_FL_KEEP_SIZE, 0, kLogBytes);
+  make_log_index(ballast_);
+  fallocate(opened("-shm").get(), 0, 0, kIndexBytes);
+}
+
+void HeldRoom::use_spares() const {
+  for (const char* suffix : {"-wal", "-shm"}) {
+    renameat2(AT_FDCWD, (ballast_.string() + suffix).c_str(), AT_FDCWD, (database_.string() + suffix).c_str(),
+              RENAME_NOREPLACE);
+  }
 }
 
 bool HeldRoom::give(uint64_t bytes) {

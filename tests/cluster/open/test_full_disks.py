@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import shutil
 import sqlite3
 import subprocess
 import time
@@ -11,7 +12,7 @@ from contextlib import ExitStack, closing
 from harness import wait_for
 from lab import has_merged
 from replica_set import sql
-from stage import ENDLESS, JOB, SHORT, Faults, comes_true, final_status, in_lab, start, state_of
+from stage import ENDLESS, JOB, SHORT, Faults, comes_true, final_status, in_lab, setting_up, start, state_of
 
 
 def leave_free(replica, megabytes=0):
@@ -308,3 +309,23 @@ def test_a_replica_whose_last_room_went_on_tombstones_serves_and_deletes(lab):
     assert comes_true(lambda: full.log().count("serving") > lives, 10)
     assert not refused(lab, ["delete", large])
     assert comes_true(lambda: (full.data / "store.db").stat().st_size < 10 << 20, 30)
+
+
+@in_lab(nodes=1, disk_mb=100)
+def test_replicas_start_on_full_disks_beside_a_program_that_takes_all_room(lab):
+    faults = Faults(lab.folder)
+    lab.operator.environment |= faults.environment
+    with setting_up():
+        start(lab)
+        job = save(lab, *SHORT)
+        wait_until_all_hold(lab, jobs=1)
+    with faults.having("hog"):
+        for replica in lab.replicas[1:]:
+            replica.drain()
+            sql(replica.data / "store.db", "PRAGMA wal_checkpoint(TRUNCATE)")
+            for file in replica.data.glob("store.db-*"):
+                file.unlink()
+            shutil.rmtree(replica.data / "cache")
+            leave_free(replica)
+            replica.start()
+        assert comes_true(lambda: refused(lab, ["result", job]) == [], seconds=5)

@@ -1,16 +1,15 @@
 """What the store cannot do without its operator, or against other users of its disk."""
 
-import shutil
 import signal
 from contextlib import ExitStack
 
 from harness import wait_for
 from known_bugs import TRIES, known_bug
 from lab import system
-from replica_set import MERGED, ReplicaSet, replica_set, sql
-from stage import SHORT, Faults, comes_true, in_lab, setting_up, start
+from replica_set import MERGED, ReplicaSet, replica_set
+from stage import Faults, in_lab, setting_up, start
 from test_btrfs import btrfs_at, fill
-from test_full_disks import leave_free, refused, save, wait_until_all_hold
+from test_full_disks import leave_free, refused
 from test_store_identity import load_old_store
 
 
@@ -33,23 +32,16 @@ def test_an_old_folder_of_this_cluster_is_taken_beside_two_new_disks_that_took_j
 
 @known_bug("another program can take the ballast's room before the replica does")
 @in_lab(nodes=1, disk_mb=100)
-def test_replicas_start_on_full_disks_beside_a_program_that_takes_all_room(lab):
+def test_databases_grow_on_full_disks_beside_a_program_that_takes_all_room(lab):
     faults = Faults(lab.folder)
     lab.operator.environment |= faults.environment
     with setting_up():
         start(lab)
-        job = save(lab, *SHORT)
-        wait_until_all_hold(lab, jobs=1)
     with faults.having("hog"):
         for replica in lab.replicas[1:]:
-            replica.drain()
-            sql(replica.data / "store.db", "PRAGMA wal_checkpoint(TRUNCATE)")
-            for file in replica.data.glob("store.db-*"):
-                file.unlink()
-            shutil.rmtree(replica.data / "cache")
             leave_free(replica)
-            replica.start()
-        assert comes_true(lambda: refused(lab, ["result", job]) == [], seconds=5)
+        for number in range(200):
+            assert refused(lab, ["user", "add", f"{number:u>64}", "--output", lab.folder / f"{number}.toml"]) == []
 
 
 @known_bug("under a btrfs quota, a write through SQLite's mapping fails")
