@@ -190,6 +190,11 @@ Task<> Dispatcher::rescue(Job& job) {
     adopt(job, *seen.lease);
     if (newer) co_return;
   }
+  // A revocation is written before it looks for jobs, and this record before it looks for that.
+  if (!job.root && job.record.user() != kOperator) {
+    const UserView owner = co_await read_user(quorum_, job.record.user());
+    if (is_revoked(job.record, owner.user)) co_return co_await cancel_if_revoked(job);
+  }
   if (is_needy(job) && co_await root_is_gone(job)) co_await assign(job);
 }
 
