@@ -14,7 +14,7 @@ cluster has that never took it.
 | Another source | What it gives |
 | --- | --- |
 | The job's record on the third replica | The result, by running the job again. That happens by itself (`test_k1_a_job_that_the_third_replica_knows_*`). So only a job that was also *submitted* while the third was away is lost |
-| The root node keeps the job and its result until all three have them | Built for results of up to 16 KiB, which most searches have (`src/store/witness.h`). It changes the odds and not the promise, since the node may stop too. A larger result would need the node's disk, which may be emptied at any time. It costs a read for each such job, and a request a second from each node, while a replica is away. A job that was deleted just before the loss can come back |
+| The root node keeps the job and its result until all three have them | [Built](bug-third-copies.md). It changes the odds and not the promise, since a node's folder may be emptied at any time |
 | The client | It may have gone. Its files and the same `--id` give the same job again |
 
 So the only disks that are bound to keep anything are the replicas'. One of the three was out of reach from before the job existed, and the other two are destroyed.
@@ -42,19 +42,36 @@ exactly the same. An answer in the first is a stale answer in the second, so bot
 | Writes wait until the third replica has them, or has been shut out by a lease | It rests on clocks, and the two that shut it out are A and C, one of which may forget |
 | A replica that is asked to stop first hands all that it has to the peer that stays | B cannot know that A had no life in between. A hands over, starts beside C while B is cut off, acknowledges a write, and is put back to the folder that it handed over. A mark in that folder could forbid such a life, but not one on an empty or older folder |
 
-Every history in which one replica is away and another has begun a new life since has such a twin, so none of them can be answered.
+Every history in which one replica is away and another has begun a new life since has such a twin, as long as any two lives may acknowledge any write. [A narrower rule for deletions and revocations](bug-one-away-one-restarted.md) makes a hand-over safe.
 
 ## Others that stay open
 
 These have their numbers from the later list. Each test is expected to fail.
 
-| Case | Why it stays | Test |
-| --- | --- | --- |
-| K1: a machine that is resumed within 1 s denies what it had acknowledged | [It looks like a short pause](bug-resumed-replica.md) | `Limits.AReplicaThatIsResumed*` |
-| K6: a result that was saved while the backups ran is not whole | The backups lack its chunks. Running the job again would need an outcome to be taken back, which was not tried. [Inputs, data and running jobs are mended](bug-records-without-chunks.md) | `Limits.AResultThatWasSaved*` |
-| K15: under a btrfs quota a replica starts afresh | Only an index in private memory avoids the mapping, and a backup of a running replica needs the shared one | `test_a_replica_that_meets_a_btrfs_quota_*` |
-| K19: an outcome that two full, restarted replicas lack | [Either answer could be false](bug-full-disks.md) | `FullDisks.AnOutcomeThatTwoRestarted*` |
-| K37: a folder of 0.3.0 that shares no record with a peer is refused | It holds nothing that another cluster's could not | `test_an_old_folder_of_this_cluster_*` |
-| K47: another program takes the ballast's room | Room that a file gives up is free for all until the database takes it | `test_replicas_start_on_full_disks_*` |
+**K1: a machine that is resumed within 1 s denies what it had acknowledged** (`Limits.AReplicaThatIsResumed*`). [It looks like a pause](bug-resumed-replica.md) as long as the time that was undone. So for as long as two replicas serve after a pause
+of some length, every write that lacks the third must take longer than that. This was built: such a write waited 1 s before its second round. In the simulator, with one replica away:
 
-**Tests.** `tests/cluster/test_store_loss.py`, `LossAlarm.*` and `ThirdCopies.*`. `Limits.AResultOutlivesBoth*` and `test_a_result_is_read_with_one_replica_away_and_another_restarted` are expected to fail.
+| Command | Without | With |
+| --- | --- | --- |
+| `run` | 30 ms | 3.0 s |
+| `status` | 1 ms | 1.0 s |
+| `put` | 26 ms | 12.0 s |
+| `delete` | 4 ms | 2.0 s |
+| Jobs acknowledged in 100 seeds of faults | 7,503 | 3,455 |
+
+It was taken out, since it broke two promises for the commonest faults: `Roots.ARootThatDiesWithItsReplicaIsReplacedAtOnce` and `FullDisks.WhicheverIsFullLearnsThatJobsHaveEnded` failed.
+Not built: only the first such write waits 1 s, and later ones 50 ms, while a gap of 50 ms keeps the replica from vouching beside the one that was away.
+
+**K15: under a btrfs quota a replica starts afresh** (`test_a_replica_that_meets_a_btrfs_quota_*`). Built: the handler of SIGBUS gave ballast, synced the file system, and had the access tried again. It bore five faults of six in a traced run.
+But at its quota btrfs refuses to shorten a file, so the whole ballast goes, and the program that fills the disk gets it before the next fault. The test still failed, and it was taken out. Only an index in private memory avoids the mapping, and a backup of a running replica needs the shared one.
+
+**K19: an outcome that two full, restarted replicas lack** (`FullDisks.AnOutcomeThatTwoRestarted*`). No fix can work. A holds it, and B and C can store nothing. B may have acknowledged it and gone back to an older copy, so `running` may deny a saved result.
+Or B never had it, and A's disk is the one loss to come, so `saved` may promise a result that is then lost. All three hold the same in both histories.
+
+**K37: a folder of 0.3.0 that shares no record with a peer is refused** (`test_an_old_folder_of_this_cluster_*`). No fix can work. Nothing that 0.3.0 stored depends on the cluster or its key, so another cluster can have written the same bytes.
+A rule that takes this folder takes that one too, with its users and deletions. [Three such rules](bug-strange-replicas.md) were built and failed so.
+
+**K47: another program takes the ballast's room** (`test_databases_grow_on_full_disks_*`). A start no longer needs any: a spare log and index are renamed into place (`test_replicas_start_on_full_disks_*`), for 2 MiB more of each disk.
+A database that must grow still does. Room cannot pass from one file to the end of another without being free in between, and SQLite cuts off what is held past the database's end.
+
+**Tests.** `tests/cluster/test_store_loss.py`, `LossAlarm.*` and `ThirdCopies.*`. `Limits.AResultOutlivesBoth*` and `test_a_result_is_read_with_one_replica_away_and_another_restarted[killed]` are expected to fail.

@@ -8,7 +8,7 @@ Cases: admin-5, the like of it after two lost disks, operator-1 and operator-6. 
 A repeated `push` wrote back only the last module of its package.
 
 **Fix.** Each asks the replicas for the summaries of its chunks (`src/store/services/mending.h`). A `put` or a submission stores what is missing from its own upload, in slices of 5 s.
-A snapshot whose output is gone is not offered, and a result with a lost chunk is refused, so the job runs again. A repeat of a job whose saved result is gone exits 69, since an outcome cannot be taken back.
+A snapshot whose output is gone is not offered, and a result with a lost chunk is refused, so the job runs again. A job whose saved result is gone [runs again](bug-restore-lost-a-result.md).
 
 A root whose job the store has lost is now stopped. Nobody could see or cancel it, and a repeat of the job adopted it.
 

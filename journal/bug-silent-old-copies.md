@@ -11,7 +11,7 @@ The position in a replica's log would not do for the era, since a deletion lower
 
 `accept-loss` also did nothing at a replica that had not heard the alarm yet. It now asks its peers first.
 
-**What remains.** If the third replica left before the copies were made, and the job's node has stopped too, everything that is left is just as it would be had the job never been submitted.
+**What remains.** If the third replica left before the copies were made, and the job's node has [lost its folder](bug-third-copies.md) too, everything that is left is just as it would be had the job never been submitted.
 
 **Cost.** Each replica writes its note up to six times after a change, and so about six times a second while the store is busy. Restoring all three from backups of different times raises the warning.
 

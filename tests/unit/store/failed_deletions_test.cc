@@ -1,4 +1,5 @@
 // Deletions that exit 69, and land later: see Note [Announcing].
+#include "simulation/known_bug.h"
 #include "unit/store/data_world.h"
 
 namespace lazuli::store {
@@ -35,6 +36,18 @@ TEST(FailedDeletions, NorALaterSubmissionWithTheSameKey) {
   hold_back(world, 'D', [&] { world.run(world.admin(), world.admin().session->remove(job)); });
   EXPECT_THAT(exit_of([&] { world.submit({.key = "k"}); }), testing::HasSubstr("is being deleted"));
   EXPECT_EQ(world.result(job), Toy().output());
+}
+
+TEST(FailedDeletions, NorBesideTwoFullDisks) {
+  DataWorld world(1, 1);
+  const Hash job = world.submit({.key = "k"});
+  world.wait(job);
+  world.network.run_for(1s);
+  for (const size_t replica : {0, 1}) world.store.disk(replica).room = SimDisk::Room::kFull;
+  hold_back(world, 'D', [&] { world.run(world.admin(), world.admin().session->remove(job)); });
+  world.store.kill(2);
+  for (const size_t replica : {0, 1}) world.store.disk(replica).room = SimDisk::Room::kPlenty;
+  KNOWN_BUG(EXPECT_NE(exit_of([&] { world.submit({.key = "k"}); }), "0"), "world.submit");
 }
 
 TEST(FailedDeletions, ThatOfAnotherVersionLeavesAPutARepeat) {
