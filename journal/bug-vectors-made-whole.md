@@ -11,6 +11,9 @@ for at most 2^20 items, and doubles it. `IO` packs its items in runs of 1,024.
 
 `++`, `cons`, `snoc`, `tail` and `init` pass on a vector that is not yet made, too. `slice` makes its vector, to check the bounds. So does GHC's, which runs out of memory on the same program.
 
+**A bug of that fix** (values-1, found by the core's tester, a model). `drop` and `last` passed over the items of `iterateN` and of scans unevaluated, so a chain of thunks filled the memory.
+Those now evaluate an unboxed item when its reader moves on (`test_the_items_that_a_reader_skips_leave_no_chain_of_thunks`).
+
 **Tests.** `test_only_the_part_of_a_vector_that_is_kept_is_made` and `test_an_unboxed_vector_that_a_monad_makes_stays_unboxed` in `tests/programs/test_fold_memory.py`; `vector_parts.hs` and `vector_joins.hs` in `tests/programs/library`.
 
 **Cost.** A `filter` that keeps most of over 2^20 items holds one and a half times its result for a moment. A vector that `IO` makes is held twice as it ends.

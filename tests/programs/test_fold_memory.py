@@ -70,6 +70,16 @@ def test_only_the_part_of_a_vector_that_is_kept_is_made(tmp_path, pipeline, answ
     assert in_little_memory(tmp_path, program, b"50000000") == answer
 
 
+@pytest.mark.parametrize("pipeline", [
+    "let v = U.drop (n - 1) (U.iterateN n step 1) in U.head v * U.length v",
+    "U.last (U.postscanl (\\a _ -> step a) 1 (U.replicate n ()))",
+    "length (show (U.drop (n - 1) (U.prescanl (\\a _ -> step a) 1 (U.replicate n ())))) - 1",
+    "snd (U.last (U.postscanl' (\\(_, a) b -> (b, step a)) ('a', 1) (U.replicate n 'b')))"])
+def test_the_items_that_a_reader_skips_leave_no_chain_of_thunks(tmp_path, pipeline):
+    program = VECTORS + f"step a = gcd (a + 1) 2 * gcd a 2 :: Int\nmain = readLn >>= \\n -> print ({pipeline})\n"
+    assert in_little_memory(tmp_path, program, b"10000000") == "2"
+
+
 @pytest.mark.parametrize("making", [
     "U.replicateM n (fromIntegral . fromEnum <$> getChar)",
     "U.unfoldrNM n (\\_ -> (\\c -> Just (fromIntegral (fromEnum c), ())) <$> getChar) ()",

@@ -1,6 +1,7 @@
 {-# LANGUAGE AllowAmbiguousTypes #-}
 {-# LANGUAGE BangPatterns #-}
 {-# LANGUAGE ScopedTypeVariables #-}
+{-# LANGUAGE TypeApplications #-}
 
 -- | Indexing, slicing, building and updating vectors.
 module Lazuli.Vector.Make where
@@ -173,9 +174,15 @@ asItem :: forall v a b. Vector v a => a -> b -> b
 {-# INLINE asItem #-}
 asItem x y = prepared (undefined :: Store (Mutable v) a) x y
 
-iterateN :: Vector v a => Int -> (a -> a) -> a -> v a
+-- | For items that are each made from the one before. Passing one evaluates it as 'asItem' does, so that a reader which
+-- skips them builds no chain of thunks.
+chained :: forall v a. Vector v a => [a] -> [a]
+{-# INLINE chained #-}
+chained xs = build (\more end -> foldr (\x rest -> more x (asItem @v x rest)) end xs)
+
+iterateN :: forall v a. Vector v a => Int -> (a -> a) -> a -> v a
 {-# INLINE iterateN #-}
-iterateN n f start = firstOf n (iterate f start)
+iterateN n f start = firstOf n (chained @v (iterate f start))
 
 unfoldr :: Vector v a => (b -> Maybe (a, b)) -> b -> v a
 {-# INLINE unfoldr #-}

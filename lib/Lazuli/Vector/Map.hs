@@ -235,10 +235,10 @@ scanl, scanl', prescanl, prescanl', postscanl, postscanl' ::
 {-# INLINE postscanl' #-}
 scanl f start v = through 1 (scanAll (asItem @v) f start) v
 scanl' f start v = start `seq` scanl f start v -- In GHC too, a boxed vector's later items stay lazy.
-prescanl f start v = through 0 (scanBefore (\_ r -> r) f start) v
-prescanl' f start v = through 0 (scanBefore seq f start) v
-postscanl f start v = through 0 (scanAfter (\_ r -> r) f start) v
-postscanl' f start v = through 0 (scanAfter seq f start) v
+prescanl f start v = through 0 (\xs -> chained @v (scanBefore (\_ r -> r) f start xs)) v
+prescanl' f start v = through 0 (\xs -> chained @v (scanBefore seq f start xs)) v
+postscanl f start v = through 0 (\xs -> chained @v (scanAfter (\_ r -> r) f start xs)) v
+postscanl' f start v = through 0 (\xs -> chained @v (scanAfter seq f start xs)) v
 
 scanAll, scanBefore, scanAfter :: (forall r. a -> r -> r) -> (a -> b -> a) -> a -> [b] -> [a]
 {-# INLINE scanAll #-}
