@@ -12,9 +12,10 @@ After that it waits. Only the buffer of a large message may be refused, which co
 
 **What failed.** OpenSSL takes another allocator only before its first use, which comes before `main`. A thread that is refused an arena of its own never looks in the main one,
 and so spent the whole reserve in vain: the node now has one arena.
+At first each such refusal counted as a failed start, so 15 s of them on the only node failed its jobs for good (ranges-3, found by a tester, a model). Now they only send the job to another node.
 
 **Cost.** 32 MiB of addresses and 1 MiB of pages in each node. Its threads share the allocator's lock, which has not been timed. A node that waits is not started again by its supervisor.
 
 **Left.** A refused `malloc` in a running worker still fails its job with "internal error".
 
-**Tests.** `MemoryReserveDeathTest.*` and the last two of `tests/cluster/test_node_limits.py`.
+**Tests.** `MemoryReserveDeathTest.*` and `tests/cluster/test_node_limits.py`.

@@ -253,6 +253,7 @@ void RootJob::on_ending(const Ending& ending, Time now) {
 
 void RootJob::on_death(const Death& death, Time now) {
   has_worker_died_ = true;
+  was_refused_memory_ = death.kind == Death::Kind::kRefusedMemory;
   // What other jobs have taken of the node comes back in time.
   if (death.kind == Death::Kind::kUnborn && context().blocks.open_runs() == 1)
     obstacle_ = "its worker " + death.cause;
@@ -431,6 +432,7 @@ wire::Tally RootJob::total(Time now) {
     tally.mutable_progress()->set_top_sparks_seconds_left(seconds(*left));
   explain_losses(*tally.mutable_stats());
   director_.describe(*tally.mutable_stats(), *tally.mutable_progress(), now);
+  if (was_refused_memory_) tally.mutable_progress()->set_is_root_slow(true);
   return tally;
 }
 

@@ -97,6 +97,7 @@ class RootJob : public Job {
   uint64_t repeated_bytes_ = 0;  // The store has what the run prints next.
   bool is_handing_over_ = false;
   bool has_worker_died_ = false;
+  bool was_refused_memory_ = false;
 };
 
 }  // namespace lazuli::node

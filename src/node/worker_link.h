@@ -20,9 +20,10 @@ namespace lazuli::node {
 // Why a worker ended unasked.
 struct Death {
   enum class Kind : uint8_t {
-    kUnborn,   // The system refused a process.
-    kKilled,   // By somebody else.
-    kStarved,  // The kernel killed it for want of memory.
+    kUnborn,         // The system refused a process.
+    kRefusedMemory,  // Its node was, by the system.
+    kKilled,         // By somebody else.
+    kStarved,        // The kernel killed it for want of memory.
     kCrashed,
   };
   Kind kind{};

@@ -84,7 +84,8 @@ void WorkerProcess::on_news(Zygote::News news) {
       forked_at_ = next_search_ = now();
       return;
     case Kind::kRefused:
-      last_news_ = {Death::Kind::kUnborn, "could not start: " + system_reason(news.number)};
+      last_news_ = {news.number == ENOMEM ? Death::Kind::kRefusedMemory : Death::Kind::kUnborn,
+                    "could not start: " + system_reason(news.number)};
       return;
     case Kind::kExited:
       last_news_ = {Death::Kind::kCrashed, fmt::format("exited with code {}", news.number)};
@@ -128,7 +129,8 @@ void WorkerProcess::condemn(std::string cause) {
 }
 
 void WorkerProcess::end_for_want_of_memory() {
-  if (!death_) death_ = {Death::Kind::kKilled, "was ended because the system gives its node no more memory"};
+  if (!death_)
+    death_ = {Death::Kind::kRefusedMemory, "was ended because the system gives its node no more memory"};
 }
 
 void WorkerProcess::order(const wire::Order& order, Time now) {

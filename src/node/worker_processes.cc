@@ -16,19 +16,20 @@ namespace {
 // Stands in for a worker for which the system had no room.
 class Unborn : public WorkerLink {
  public:
-  explicit Unborn(std::string cause) : cause_(std::move(cause)) {}
+  Unborn(Death::Kind kind, const Error& error)
+      : death_{kind, fmt::format("could not start: {}", error.what())} {}
 
   void order(const wire::Order& /*order*/, Time /*now*/) override {}
   void deliver(net::Message /*message*/, Time /*now*/) override {}
   Time serve(Time& /*now*/) override { return kNever; }
   std::optional<wire::Notice> take_notice() override { return std::nullopt; }
-  [[nodiscard]] std::optional<Death> death() const override { return Death{Death::Kind::kUnborn, cause_}; }
+  [[nodiscard]] std::optional<Death> death() const override { return death_; }
   worker::Grant& grant() override { return grant_; }
   void on_grant_changed() override {}
   [[nodiscard]] Duration processor_time() const override { return {}; }
 
  private:
-  std::string cause_;
+  Death death_;
   worker::Grant grant_;
 };
 
@@ -46,10 +47,12 @@ WorkerProcesses::WorkerProcesses(Zygote& zygote, Duration patience, std::filesys
 std::unique_ptr<WorkerLink> WorkerProcesses::hire(Relay& relay, std::string name, size_t most_bytes,
                                                   size_t disk_bytes) {
   try {
-    if (lacks_memory_) throw Error("the system gives its node no more memory");
+    if (lacks_memory_) throw NoMemory("the system gives its node no more memory");
     return std::make_unique<WorkerProcess>(*this, relay, std::move(name), most_bytes, disk_bytes);
+  } catch (const NoMemory& error) {
+    return std::make_unique<Unborn>(Death::Kind::kRefusedMemory, error);
   } catch (const Error& error) {
-    return std::make_unique<Unborn>(fmt::format("could not start: {}", error.what()));
+    return std::make_unique<Unborn>(Death::Kind::kUnborn, error);
   }
 }
 

@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/memory_reserve.h"
 
 namespace lazuli::worker {
 
@@ -44,7 +45,7 @@ Descriptor SharedMemory::make_file() {
 SharedMemory::SharedMemory(const Descriptor& file) {
   const auto bytes = static_cast<size_t>(lseek(file.get(), 0, SEEK_END));
   void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
-  if (memory == MAP_FAILED) throw Error("cannot map memory to share with a worker: {}", system_reason());
+  if (memory == MAP_FAILED) throw NoMemory("cannot map memory to share with a worker: {}", system_reason());
   bytes_ = {static_cast<char*>(memory), bytes};
 }
 

@@ -79,3 +79,22 @@ def test_a_node_counts_the_memory_of_a_restored_job_before_it_has_collected(make
     wait_for(lambda: any(one["live_bytes"] >= 48 << 20 for one in json.loads(cluster.ok("cluster", "nodes", "--json"))),
              "the node to count it")
     wait_for(lambda: cluster.status(job)["stats"].get("rollbacks", 0) > 0, "the rollback to be told")
+
+
+def test_no_job_is_given_up_while_its_only_node_is_refused_memory(make_cluster, program):
+    cluster = make_cluster(1, "--node-memory=256M")
+    node = cluster.members()["node0"]["pid"]
+    limit_addresses(node, 0)
+    job = cluster.submit("--time-limit=150", program("main = print 7\n"))
+    wait_for(lambda: cluster.log("node0").count("could not start") >= 16, "as many refusals as may fail a job")
+    limit_addresses(node, resource.RLIM_INFINITY)
+    assert cluster.ok("result", "--wait", job) == "7\n"
+
+
+def test_jobs_leave_a_node_that_is_refused_memory(make_cluster, program):
+    cluster = make_cluster(2, "--node-memory=256M")
+    for name in ("node0", "node1"):
+        node = cluster.members()[name]["pid"]
+        limit_addresses(node, 0)
+        assert cluster.ok("run", "--time-limit=150", program("main = print 7\n")) == "7\n"
+        limit_addresses(node, resource.RLIM_INFINITY)
