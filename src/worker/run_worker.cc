@@ -69,6 +69,11 @@ class Loop : private Seam, private Cores::Host {
       Time next = kNever;
       try {
         next = step();
+      } catch (const std::bad_alloc&) {
+        // That may pass, so it must cost the job only this worker.
+        constexpr std::string_view kLine = "error the system gives its worker no more memory\n";
+        std::ignore = write(STDERR_FILENO, kLine.data(), kLine.size());
+        _exit(EXIT_FAILURE);
       } catch (const std::exception& error) {
         if (!worker_) throw;
         worker_->break_off(error);

@@ -102,6 +102,11 @@ def test_a_worker_leaves_a_request_to_stop_to_its_node(unsafe):
     assert unsafe.ok("result", "--wait", unsafe.misbehave("nothing")) == "55\n"
 
 
+def test_a_refused_allocation_costs_a_job_only_its_worker(unsafe):
+    await_death(unsafe, unsafe.misbehave("allocate", 60), "exited with code 1")
+    assert "the system gives its worker no more memory" in unsafe.log("node0")
+
+
 def test_a_job_that_sticks_is_ended(unsafe):
     await_death(unsafe, unsafe.misbehave("sleep"), "was stuck")
 

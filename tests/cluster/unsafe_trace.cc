@@ -192,6 +192,7 @@ std::string misbehave(const Words& words) {
   if (deed == "threads") return fmt::format("made {}\n", start_threads(number(2), sleep_for_ever));
   if (deed == "grandchild") return fmt::format("made {}\n", fork_grandchild());
   if (deed == "hogs") fork_children(number(2), [&] { hog(number(3)); });
+  if (deed == "allocate") return fmt::format("{}", operator new(size_t{1} << number(2)));
   if (deed == "burn") burn(number(2) * 1s);
   if (deed == "hide") return fmt::format("made {}\n", hide(number(2)));
   if (deed == "tables") fill_page_tables(number(2));
