@@ -10,7 +10,7 @@ Case: the rest of K9, found by reading by the workers' fixer, a model. It takes 
 
 **Weighed and not built.** The sizes of a worker's shared mappings prove nothing, since one page of a mapping keeps all of it.
 
-**Left.** A worker may use one core beyond its grant, since an honest one's loop must answer messages while others have the cores. The kernel's buffers for pipes and mappings
+**Left.** A worker may use one core beyond its grant, since an honest one's loop must answer messages while others have the cores (`Shares.AJobThatTakesOneCoreUnasked*`). The kernel's buffers for pipes and mappings
 are bounded, but not counted.
 
 **Cost.** The node reads one more file of a busy worker every 200 ms.

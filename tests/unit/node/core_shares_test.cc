@@ -4,6 +4,8 @@
 
 #include <deque>
 
+#include "simulation/known_bug.h"
+
 namespace lazuli::node {
 namespace {
 
@@ -210,6 +212,14 @@ TEST_F(Shares, AJobThatIgnoresItsGrantIsHeldToAboutItsShare) {
   greedy.lawless = 0;
   run_for(2s);
   EXPECT_FALSE(greedy.is_suspended);
+}
+
+TEST_F(Shares, AJobThatTakesOneCoreUnaskedIsHeldToItsShare) {
+  for (uint32_t user = 1; user < 4 * kCores; ++user) add(std::to_string(user), 1);
+  FakeWorker& greedy = add("eve", 0);
+  greedy.lawless = 1;
+  const double cores = share_of(greedy) * kCores;
+  KNOWN_BUG(EXPECT_LT(cores, 0.5), "cores");
 }
 
 TEST_F(Shares, NoJobIsSuspendedForItsLoopOrWhileItIsAlone) {
