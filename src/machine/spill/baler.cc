@@ -18,13 +18,23 @@ using heap::kWordBytes;
 // In a header, during the walk.
 constexpr uint64_t kStays = uint64_t{1} << 62;
 constexpr uint64_t kMoved = uint64_t{1} << 63;
+// Likewise, how many closed bales have a copy of a leaf: see Note [Leaves].
+constexpr uint64_t kOneCopy = uint64_t{1} << 60;
+constexpr uint64_t kCopies = 3 * kOneCopy;
+static_assert(Header::make(Kind::Cell, 0).bits < kOneCopy);
 
 constexpr size_t kLeastWords = 12;     // Fewer are not worth an entry.
 constexpr size_t kTrailingWords = 64;  // Fewer go along even once their bale is full.
 constexpr size_t kLimitPerObject = 8;
 constexpr size_t kLimitPerLoss = 32;
 
-Header header_of(Value value) { return {*value.object() & ~(kStays | kMoved)}; }
+Header header_of(Value value) { return {*value.object() & ~(kStays | kMoved | kCopies)}; }
+
+std::span<Value> fields_of(Value value) { return {&value.pointer(0), header_of(value).pointer_count()}; }
+
+bool is_leaf(Header header) {
+  return header.kind() == Kind::Constructor && header.pointers() == 0 && header.words() < kBaleEntry.words();
+}
 
 // The digits of an Integer go wherever it does.
 bool has_digits(Value value) {
@@ -37,7 +47,7 @@ bool is_lazy(Value value) {
   constexpr size_t kMostFields = 8;
   const auto is_thunk = [](Value field) { return !field.is_evaluated() && header_of(field).is_thunk(); };
   return is_thunk(value) ||
-         std::ranges::any_of(value.pointers().first(std::min(value.pointers().size(), kMostFields)),
+         std::ranges::any_of(fields_of(value).first(std::min(fields_of(value).size(), kMostFields)),
                              is_thunk);
 }
 
@@ -121,7 +131,7 @@ void Baler::run(const BalingPlan& plan, bool (*may_leave)(Header, size_t)) noexc
     settle_all();
   });
   for (; words_ > 0; settle_all()) close();
-  for_each_mark([&](Value held) { *held.object() &= ~kStays; });
+  for_each_mark([&](Value held) { *held.object() &= ~(kStays | kCopies); });
   bales_.counters().baled_bytes += moved_bytes_;
   if (moved_bytes_ > 0) heap_.collect(true);
 }
@@ -170,7 +180,7 @@ inline bool Baler::is_long_array(Header header) const {
 }
 
 inline bool Baler::can_move(Value value) const {
-  const Header header{*value.object()};
+  const Header header{*value.object() & ~kCopies};
   if (header.kind() > Kind::Selector || header.words() - 2 >= most_words_ || is_long_array(header))
     return false;
   if (!plan_.takes_thunks && is_lazy(value)) return false;
@@ -186,8 +196,8 @@ bool Baler::weighs(Value value, size_t words) {
   for (size_t size = 1; size > 0;) {
     const Value next{stack[--size]};
     if (is_literal(next) || !can_move(next) || trail_of(next) != nullptr) continue;
-    if ((sum += next.header().words()) >= words) return true;
-    for (const Value field : next.pointers()) stack[size++] = field.bits;
+    if ((sum += header_of(next).words()) >= words) return true;
+    for (const Value field : fields_of(next)) stack[size++] = field.bits;
   }
   return false;
 }
@@ -232,7 +242,7 @@ void Baler::take(Value root) {
       continue;
     }
     is_full = is_full || words_ + kWordsPerPending * pending_.size() >= bale_words;
-    bool goes = words_ < most_words_ && can_move(value) && !goes_alone(value.header());
+    bool goes = words_ < most_words_ && can_move(value) && !goes_alone(header_of(value));
     if (goes && is_full && small_above == SIZE_MAX) {
       goes = !weighs(value, kTrailingWords);
       if (goes) small_above = pending_.size();
@@ -254,14 +264,12 @@ bool Baler::put_off_for_samples(Value& field) {
   return true;
 }
 
-// All that goes along comes back at once. So in a very long one, whatever is worth an entry gets one.
+// All that goes along comes back at once. So beyond the first slice, whatever is worth an entry gets one.
 void Baler::take_in_slices(Value array) {
-  constexpr size_t kLimitPerArray = 4;
   if (words_ > 0) close();
-  const size_t most_bytes = moved_bytes_ + heap_.limit_bytes() / kLimitPerArray;
   std::vector<Value> slices;
   for (std::span<const Value> elements = array.pointers(); !elements.empty();)
-    slices.push_back(take_slice(elements, moved_bytes_ < most_bytes ? kTrailingWords : kLeastWords));
+    slices.push_back(take_slice(elements, slices.empty() ? kTrailingWords : kLeastWords));
   *array.object() |= kMoved;
   uint64_t& trail = array.object()[1] = slices.front().bits;
   if (slices.size() == 1) return;
@@ -313,6 +321,7 @@ inline size_t Baler::copy(Value value) {
   if (header.kind() == Kind::Bytes) {
     trails_of_bytes_.try_emplace(value.bits, trail);
   } else {
+    if (is_leaf(header) && (from[0] & kCopies) != kCopies) leaves_.push_back(value);
     from[0] |= kMoved;
     from[1] = trail;
   }
@@ -343,7 +352,17 @@ Value Baler::add_tag(size_t exits) {
   return tag;
 }
 
+void Baler::restore_leaves() {
+  for (const Value leaf : leaves_) {
+    uint64_t* const words = leaf.object();
+    words[0] += kOneCopy - kMoved;
+    words[1] = body_.begin()[spot_in(words[1]).offset_words() + 1];
+  }
+  leaves_.clear();
+}
+
 void Baler::close() {
+  restore_leaves();
   const Value tag = add_tag(exits_.size());
   const size_t bytes = words_ * kWordBytes;
   packed_.resize(std::max(packed_.size(), 2 + most_packed_bytes(words_) / kWordBytes));

@@ -16,6 +16,10 @@
 // A long array and its small elements can be more than any bale holds, and an entry for each element would
 // free nothing. So it is cut into *slices*: shorter arrays, each in a bale with its elements. The array's own
 // entry has a tag without a body, whose exits are the slices. Entering it opens them all, and joins them.
+//
+// Note [Leaves]
+// Two structures of the same boxed numbers have no small cut, and an entry takes more than such a *leaf*. So
+// each of the first few bales that point to one gets a copy of its own.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -72,6 +76,7 @@ class Baler {
   uint64_t point_to(size_t at, Value value);
   uint64_t exit_to(Value value);
   Value add_tag(size_t exits);
+  void restore_leaves();
   void close();
 
   heap::Heap& heap_;
@@ -99,6 +104,7 @@ class Baler {
   std::vector<uint64_t> packed_;
   size_t words_ = 0;
   std::vector<uint32_t> pending_;  // Offsets of fields that still hold their Values.
+  std::vector<Value> leaves_;      // Those that later bales may copy again.
   std::vector<Value> entries_;
   std::vector<Value> exits_;
   absl::flat_hash_map<uint64_t, uint32_t> exit_numbers_;

@@ -6,6 +6,7 @@
 
 #include "machine/big.h"
 #include "machine/spill/baler.h"
+#include "simulation/known_bug.h"
 
 namespace lazuli::machine {
 namespace {
@@ -131,6 +132,45 @@ TEST_F(Baling, AnArrayWaitsForASliceThatIsAwayAndIsLostWithIt) {
   EXPECT_TRUE(slice(1).is_evaluated());
   machine_.resolve(away.get(), make_failure(heap_, Reason::Lost, "lost"));
   EXPECT_TRUE(is_failure(open(root.get().pointer(0))));
+}
+
+TEST_F(Baling, ListsOfTheSameBoxedNumbersLeaveLittleBehind) {
+  constexpr uint64_t kLength = 20'000;
+  constexpr Header kBox = Header::make(Kind::Constructor, 0, 0, 2);
+  for (const uint32_t count : {2, 4, 6}) {
+    const heap::Handle lists(heap_, heap_.allocate(Header::of_length(Kind::Array, count + 1)));
+    std::ranges::fill(lists.get().pointers(), Value{});
+    for (uint64_t i = kLength; i-- > 0;) {
+      const Value box = heap_.allocate(kBox);
+      box.raw(0) = ~i;
+      box.raw(1) = i;
+      for (Value& rest : lists.get().pointers().first(count)) rest = make(Kind::Constructor, i, box, rest);
+      lists.get().pointer(count) = box;
+    }
+    bale(size_t{64} << 10);
+    if (count <= 4) EXPECT_LT(live_bytes(), 20'000);
+    EXPECT_EQ(open(lists.get().pointer(count)).header(), kBox);
+    for (Value rest : lists.get().pointers().first(count)) {
+      for (uint64_t i = 0; i < kLength; ++i, rest = open(rest).pointer(1)) {
+        const Value box = open(open(rest).pointer(0));
+        ASSERT_EQ(box.header(), kBox);
+        ASSERT_EQ(std::pair(box.raw(0), box.raw(1)), std::pair(~i, i));
+      }
+    }
+  }
+}
+
+TEST_F(Baling, SoDoesADenseGraph) {
+  std::minstd_rand random(1);
+  std::vector<Value> objects(50'000);
+  for (Value& object : objects) object = make(Kind::Constructor, 0, {}, {});
+  for (size_t i = 0; i < objects.size(); ++i) {
+    objects[i].pointer(0) = objects[(i + 1) % objects.size()];
+    objects[i].pointer(1) = objects[random() % objects.size()];
+  }
+  const heap::Handle root(heap_, objects[0]);
+  bale();
+  KNOWN_BUG(EXPECT_LT(live_bytes(), objects.size() * 32 / 2), "live_bytes");
 }
 
 TEST_F(Baling, ACycleThroughBalesIsFreed) {
