@@ -52,7 +52,11 @@ void Evaluation::on_bulk(const net::Message& message, Time now) {
   const heap::Heap::Access access(machine_.heap());
   now_ = std::max(now_, now);
   if (global_heap_.on_bulk(message.from, message.bytes)) next_graph_step_ = kAtOnce;
-  if (global_heap_.has_seals()) context_.crew.summon_all();
+  if (global_heap_.has_seals()) {
+    constexpr Duration kSealWatch = 250ms;  // The step sees whether any evaluator has come.
+    next_graph_step_ = std::min(next_graph_step_, now + kSealWatch);
+    context_.crew.summon_all();
+  }
   timeline_.add(Activity::kCommunicating, now, context_.clock.read(now));
 }
 

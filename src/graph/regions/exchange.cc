@@ -50,9 +50,11 @@ Time RegionExchange::step(Time now) {
   buyer_.check_relays(now);
   buyer_.wake();
   tables_.regions.empty_outboxes();
+  const Time next_look =
+      seals_.decline_starved([&](const Region& region) { return server_.is_awaited(region); }, now);
   server_.answer();
   post_.flush();
-  return buyer_.check_relays(now);
+  return std::min(next_look, buyer_.check_relays(now));
 }
 
 void RegionExchange::stream() {

@@ -43,6 +43,8 @@ class Sealer : private heap::Roots {
 
   // Takes about so many steps, and passes no safe point. Returns whether the region is now Known.
   bool run(size_t steps);
+  // Makes it Known at once, as one exit that leaves all of its value to packets.
+  void decline();
   [[nodiscard]] Region& region() const { return region_; }
 
  private:
@@ -114,7 +116,6 @@ class Sealer : private heap::Roots {
   [[nodiscard]] bool must_decline() const;
   [[nodiscard]] bool has_outgrown_format() const;
   void forget();
-  void decline();
   void finish();
   void trace(heap::Collector& collector) override;
 

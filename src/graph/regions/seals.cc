@@ -22,10 +22,34 @@ void Seals::push(Seal seal) {
 // Small ones that end together are answered in one message.
 bool Seals::run() {
   constexpr int kStretchesPerSlice = 16;
+  has_run_ = true;
   bool has_ended = false;
   for (int stretches = kStretchesPerSlice; stretches > 0 && run_next(stretches);) has_ended = true;
   if (has_ended) has_ended_ = true;
   return has_ended;
+}
+
+Time Seals::decline_starved(absl::FunctionRef<bool(const Region&)> is_wanted, Time now) {
+  constexpr Duration kPatience = 2s;
+  constexpr Duration kLookInterval = 250ms;
+  if (!has_waiting()) return kNever;
+  // In a longer gap, nothing was waiting, or the whole process stood still.
+  starved_ += std::min(now - std::exchange(looked_at_, now), kLookInterval);
+  if (has_run_.exchange(false)) starved_ = {};
+  if (starved_ >= kPatience) {
+    const std::scoped_lock lock(mutex_);
+    for (Seal& seal : std::exchange(seals_, {})) {
+      is_wanted(Card::region(seal.card.get())) ? sealer_of(seal).decline()
+                                               : seals_.push_back(std::move(seal));
+    }
+    waiting_ = seals_.size();
+  }
+  return now + kLookInterval;
+}
+
+Sealer& Seals::sealer_of(Seal& seal) {
+  if (!seal.sealer) seal.sealer = std::make_unique<Sealer>(regions_, Card::region(seal.card.get()));
+  return *seal.sealer;
 }
 
 bool Seals::run_next(int& stretches) {
@@ -36,9 +60,8 @@ bool Seals::run_next(int& stretches) {
   waiting_ = seals_.size();
   lock.unlock();
 
-  if (!seal.sealer) seal.sealer = std::make_unique<Sealer>(regions_, Card::region(seal.card.get()));
   while (stretches-- > 0) {
-    const bool has_ended = seal.sealer->run(regions_.sizes().slice_steps);
+    const bool has_ended = sealer_of(seal).run(regions_.sizes().slice_steps);
     if (has_ended) seal.sealer.reset();
     regions_.heap().safe_point();
     if (has_ended) return true;

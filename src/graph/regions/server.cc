@@ -97,6 +97,11 @@ void RegionServer::answer() {
   std::erase_if(requests_, [&](Request& request) { return answer(request); });
 }
 
+bool RegionServer::is_awaited(const Region& region) const {
+  return std::ranges::any_of(requests_,
+                             [&](const Request& request) { return request.card.get() == region.card; });
+}
+
 bool RegionServer::answer(Request& request) {
   Region& region = Card::region(request.card.get());
   if (region.is_cut_off) {

@@ -29,6 +29,7 @@ class RegionServer {
   void on_peer_lost(PeerId peer);
   // Goes on with the requests that have had to wait.
   void answer();
+  [[nodiscard]] bool is_awaited(const Region& region) const;
 
  private:
   struct Request {

@@ -113,8 +113,7 @@ TEST(Regions, NoLookUpWaitsLongForOneThatDoesNotCome) {
   heaps[0].is_sealing_held = true;
   ASSERT_FALSE(probe(heaps[1], shared.value.get(), 0).is_evaluated());
   heaps.pass(3s);
-  const bool has_come = probe(heaps[1], shared.value.get(), 0).is_evaluated();
-  KNOWN_BUG(EXPECT_TRUE(has_come), "has_come");
+  EXPECT_TRUE(probe(heaps[1], shared.value.get(), 0).is_evaluated());
   heaps[0].is_sealing_held = false;
   EXPECT_EQ(sum(heaps[1], shared.value.get()), kLeaves);
 }
