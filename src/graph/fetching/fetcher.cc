@@ -20,6 +20,7 @@ using Role = Placeholder::Role;
 
 constexpr size_t kEvictableBytes = 1024;
 constexpr uint8_t kMaxRedirects = 12;
+constexpr int64_t kMostSurplus = 4096;
 constexpr uint8_t kMaxRounds = 8;
 
 }  // namespace
@@ -312,7 +313,11 @@ Fetcher::Reply Fetcher::read_reply(ByteReader& in, PeerId from, const Placeholde
 
   if (asked.wish.goes_on) frontier.bytes = reply.bytes;
   if (asked.role == Role::Spark || !reply.value.is_evaluated()) frontier.bytes = 0;
-  const bool is_scan = asked.wish.goes_on || asked.wish.order == Order::Spine;
+  // The source sends again all that is below what was dropped. In a graph, that is all of the graph.
+  const bool is_vain = unpacker_.last_yield().surplus > kMostSurplus;
+  if (is_vain) frontier.bytes = 0;
+  if (is_vain && asked.purse) asked.purse->is_closed = true;
+  const bool is_scan = !is_vain && (asked.wish.goes_on || asked.wish.order == Order::Spine);
   if (is_scan && reply.bytes >= kLargePacketBytes && !frontier.members.empty()) {
     const Placeholder* next =
         tables_.placeholders.find(asked.wish.goes_on ? frontier.members.front() : frontier.spine);

@@ -62,7 +62,7 @@ bool Purses::counts(uint64_t task) {
 }
 
 void Purses::earn(Purse& purse) const {
-  if (++purse.waits <= kFreeWaits) return;
+  if (purse.is_closed || ++purse.waits <= kFreeWaits) return;
   purse.credit_bytes = std::min(least_bytes() << 2 * std::min(purse.waits - 1 - kFreeWaits, kGrowingWaits),
                                 static_cast<int64_t>(tables_.heap.limit_bytes() / kLimitPerCredit));
 }

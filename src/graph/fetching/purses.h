@@ -24,6 +24,7 @@ namespace lazuli::graph {
 struct Purse {
   size_t waits = 0;
   int64_t credit_bytes = 0;
+  bool is_closed = false;  // It has bought mostly what this node had, and earns no more.
   std::deque<Id> members;  // Some have ended.
   size_t prune_at = 0;
   Id last_result = 0;                        // That has earned, by its first placeholder.

@@ -301,6 +301,7 @@ Value Unpacker::add_named(Value object, Place place) {
   const Value value = directory.value(entry);
   if (object.is_evaluated()) {
     numbered_.push() = value;
+    yield_.surplus += value == object ? -1 : 1;
     directory.add_reader(entry, sender_);
     // The first spark's free variables are likely to be those of later loans.
     if (has_sparks_ && place.parent == 0) directory.cache(entry);

@@ -22,6 +22,8 @@ class Unpacker {
     Frontier frontier;  // Its bytes are those of the roots.
     size_t extras = 0;
     bool is_partial = false;  // It left something with its sender.
+    // Of its objects that have addresses, how many more this node had already than it lacked.
+    int64_t surplus = 0;
   };
 
   explicit Unpacker(Tables& tables) : tables_(tables), positions_(tables.routes, tables.code) {}
