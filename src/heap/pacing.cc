@@ -149,9 +149,12 @@ size_t Pacing::stop_at_limit(size_t growth_bytes) {
   constexpr size_t kLimitPerStep = 128;
   constexpr uint64_t kMostShortSteps = 16;
   const size_t room_bytes = less(limit_bytes_, live_bytes_ + root_bytes_);
-  short_steps_ = room_bytes < growth_bytes ? short_steps_ + 1 : 0;
-  if (room_bytes == 0 || short_steps_ > kMostShortSteps) return growth_bytes;
-  return std::min(growth_bytes, std::max(room_bytes, limit_bytes_ / kLimitPerStep));
+  // One collection passes the threshold, and the next is the major one.
+  const size_t lag_bytes = times(2 * busy_, nursery_bytes_);
+  const size_t step_bytes = std::max(less(room_bytes, lag_bytes), limit_bytes_ / kLimitPerStep);
+  short_steps_ = step_bytes < growth_bytes ? short_steps_ + 1 : 0;
+  return room_bytes == 0 || short_steps_ > kMostShortSteps ? growth_bytes
+                                                           : std::min(growth_bytes, step_bytes);
 }
 
 // A search in rounds has a heap of moderate size traced hundreds of times, whereas more pages are paid for

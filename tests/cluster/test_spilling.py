@@ -2,6 +2,8 @@
 
 import signal
 
+import pytest
+from harness import Lazuli
 from programs import REPOSITORY
 from test_snapshots import await_snapshot, replace_nodes
 
@@ -22,3 +24,10 @@ def test_long_arrays_that_each_fit_are_spilled(make_cluster):
     cluster = make_cluster(1, "--threads=2", "--node-memory=128M", "--node-disk=1G")
     command = [REPOSITORY / "tests/simulation/LongArrays.hs", "--", 1_000_000, 10]
     assert cluster.ok("run", "--time-limit=140", *command) == cluster.ok("eval", *command)
+
+
+@pytest.mark.parametrize("percent, code", [(97, 0), (105, 1)])
+def test_eval_sees_a_short_peak(percent, code):
+    cells = (64 << 20) // 24 * percent // 100
+    done = Lazuli().call("eval", "--memory=64M", REPOSITORY / "tests/simulation/Hover.hs", "--", cells, 0)
+    assert (done.returncode, b"out of memory" in done.stderr) == (code, code != 0)
