@@ -2,6 +2,7 @@
 
 #include "graph/crossings.h"
 #include "graph/tables.h"
+#include "simulation/known_bug.h"
 #include "unit/graph/heaps.h"
 
 namespace lazuli::graph {
@@ -35,6 +36,16 @@ TEST_F(Folding, AFullNodeKeepsLittleForEachElementAndStillFindsThemAll) {
     ASSERT_EQ(heaps_[1].force(array_.get().pointer(index)).pointer(0), Value::small_word(index));
   }
   EXPECT_EQ(heaps_[1].graph.counters().detours, 0);
+}
+
+// Nothing of this can be spilled, so an array that is long enough still fills its reader.
+TEST_F(Folding, UnreadElementsTakeNoMoreThanTheirArray) {
+  heaps_[1].graph.shed(true);
+  heaps_.collect_everywhere();
+  const size_t bytes_each =
+      (placeholders_.bytes() + heaps_[1].machine.heap().statistics().live_bytes) / kLength;
+  EXPECT_LT(bytes_each, 90);
+  KNOWN_BUG(EXPECT_LE(bytes_each, 2 * sizeof(Value)), "bytes_each");
 }
 
 TEST_F(Folding, RecordsThatDieFoldedReleaseTheirHolds) {
