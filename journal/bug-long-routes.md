@@ -13,9 +13,15 @@ Cases: core-30, K38. Found by the core's tester, a model. No result changes.
 | 200,000 such cells, read in a scrambled order after the death | A restart, and 4.0 s in all | Passed its limit of 40 s. The waypoints cover 32,768 links, so most elements walk from the head |
 | A stream of 10 million such cells, on nodes of 100M, with no fault | 2.4 s | Ran out of memory, since its route grows for ever, and started again without sparks |
 
-**Fix.** A route may take 1/32 of the memory limit. Before a repair follows one of over 4,096 links, it turns a link on the way into an anchor, whose recipe is a new placeholder with the rest of the route.
+**Fix.** All long routes together may take 1/32 of the memory limit. Beyond that the oldest are dropped, and a full node drops them all. Before a repair follows one of over 4,096 links, it turns a link on the way into an anchor, whose recipe is a new placeholder with the rest of the route.
 So no path is longer than before, and all the elements below a cut share one repair of the list above it.
 
-**Cost.** A stream of such cells keeps up to 1/32 of the limit in links, where it kept 200 kB.
+A tester, a model, found two faults in the first version.
+
+| Case | How it showed | Cause | Fix |
+| --- | --- | --- | --- |
+| ranges-2 | With no fault, 100 streams that were read in step filled a node | Each route had that share to itself | They share it |
+
+**Cost.** Streams of such cells keep up to 1/32 of the limit in links, beside the 200 kB that each could keep before.
 
 **Tests.** `LongRoutes.*` in `tests/unit/graph/long_routes_test.cc`, and `tests/cluster/test_deaths_of_borrowers.py`.

@@ -141,7 +141,7 @@ bool Collection::trace_dependents(heap::Collector& collector) {
 }
 
 void Collection::sweep(heap::Collector& collector) {
-  tables_.routes.end_collection();
+  tables_.routes.end_collection(collector);
   tables_.placeholders.sweep(collector);
   tables_.reruns.sweep(collector);
   tables_.dropped_inputs.sweep(collector);

@@ -9,8 +9,8 @@
 namespace lazuli::graph {
 namespace {
 
-constexpr uint64_t kLinksPerCut = 4096;
-constexpr size_t kLimitPerRoute = 32;
+constexpr uint64_t kStretchLinks = 4096;
+constexpr size_t kLimitPerLongRoutes = 32;
 constexpr uint64_t kMaxForks = 32;
 constexpr size_t kMaxSightings = size_t{1} << 16;
 constexpr size_t kMaxSightedBytes = size_t{8} << 20;
@@ -32,6 +32,7 @@ constexpr uint64_t kVarying = 1;
 constexpr uint64_t kForkSize = uint64_t{1} << 32;
 
 uint64_t links_in(Value route) { return route.raw(kSize) % kForkSize; }
+uint64_t order_of(Value route) { return route.raw(kBirth) % kNoRecipe; }
 uint64_t forks_in(Value route) { return route.raw(kSize) / kForkSize; }
 
 }  // namespace
@@ -54,9 +55,29 @@ Value Routes::make_link(uint32_t kind, Value rest, uint64_t first, uint64_t seco
   return link;
 }
 
-bool Routes::is_full(Value route) const {
-  constexpr size_t kLinkBytes = (2 + kWords) * sizeof(uint64_t);
-  return links_in(route) >= std::max(kLinksPerCut, heap_.limit_bytes() / kLimitPerRoute / kLinkBytes);
+bool Routes::may_grow(Value route) {
+  if (route.is_immediate()) return false;
+  if (links_in(route) < kStretchLinks) return true;
+  if (order_of(route) <= last_dropped_birth_) return false;
+  if (links_in(route) % kStretchLinks == 0) {
+    const std::scoped_lock lock(stretches_mutex_);
+    stretches_.insert(route.bits);
+  }
+  return true;
+}
+
+void Routes::drop_long_routes(size_t most_stretches) {
+  if (stretches_.size() <= most_stretches) return;
+  std::vector<uint64_t> births;
+  for (const uint64_t bits : stretches_) births.push_back(order_of({bits}));
+  std::ranges::sort(births, std::greater());
+  last_dropped_birth_ = births[most_stretches];
+  absl::erase_if(stretches_, [&](uint64_t bits) {
+    const Value link{bits};
+    if (order_of(link) > last_dropped_birth_) return false;
+    std::ranges::fill(link.pointers(), Value{});
+    return true;
+  });
 }
 
 void Routes::set_recipe(Value link, Value thunk) {
@@ -86,12 +107,12 @@ void Routes::use_lease(uint64_t lease) {
 }
 
 Value Routes::through_peer(PeerId peer, Address address, Value rest) {
-  if (!rest.is_immediate() && is_full(rest)) rest = {};
+  if (!may_grow(rest)) rest = {};
   return make_link(kPeer, rest, uint64_t{peer} << 32 | address.origin, address.slot);
 }
 
 Value Routes::extend(Value route, Run run) {
-  if (route.is_immediate() || is_full(route)) return {};
+  if (!may_grow(route)) return {};
   if (route.header().low() == kRun && route.raw(kFirst) == run.field) {
     return make_link(kRun, route.pointer(0), run.field, route.raw(kSecond) + run.count);
   }
@@ -111,16 +132,16 @@ Value Routes::either(Value first, Value second) {
 }
 
 void Routes::cut(Value route, absl::FunctionRef<Value(Value)> make_placeholder) {
-  if (length(route) <= kLinksPerCut) return;
+  if (length(route) <= kStretchLinks) return;
   // Each rest that is still to be read, and whether a run leads from it. Without one, a cut would gain
   // nothing.
   for (std::vector<std::pair<Value, bool>> rests{{route, false}}; !rests.empty();) {
     auto [link, has_path] = rests.back();
     rests.pop_back();
-    for (; length(link) >= kLinksPerCut; link = link.pointer(0)) {
+    for (; length(link) >= kStretchLinks; link = link.pointer(0)) {
       if (link.header().low() == kFork) rests.emplace_back(link.pointer(1), has_path);
       const std::optional<Run> run = run_of(link);
-      if (!run || !std::exchange(has_path, true) || links_in(link) % kLinksPerCut != 0) continue;
+      if (!run || !std::exchange(has_path, true) || links_in(link) % kStretchLinks != 0) continue;
       const Value above = make_placeholder(make_link(kRun, link.pointer(0), run->field, run->count));
       link.set_header(Header::make(Kind::Constructor, kRecipe, 1, kWords));
       link.pointer(0) = {};
@@ -191,6 +212,7 @@ std::deque<Sighting> Routes::take_sightings() {
 }
 
 void Routes::yield_large() {
+  drop_long_routes(0);
   take_sightings();
   yield_if(
       [&](const Recipe& recipe) { return recipe.growth.last_bytes() >= kLargeBytes && !is_leased(recipe); });
@@ -265,7 +287,12 @@ bool Routes::trace_reached_recipes(heap::Collector& collector) {
          }) > 0;
 }
 
-void Routes::end_collection() {
+void Routes::end_collection(const heap::Collector& collector) {
+  constexpr size_t kStretchBytes = kStretchLinks * (2 + kWords) * sizeof(uint64_t);
+  for (const uint64_t bits : std::exchange(stretches_, {})) {
+    if (Value link{bits}; collector.survives(link)) stretches_.insert(link.bits);
+  }
+  drop_long_routes(heap_.limit_bytes() / kLimitPerLongRoutes / kStretchBytes);
   for (const Id id : std::exchange(unreached_, {})) recipes_.erase(id);
 }
 

@@ -11,9 +11,10 @@
 // A route may pass several Peer anchors. They are tried nearest first, each with the path that leads from it.
 // Routes never travel: a receiver derives them from positions in the packet. An immediate is the empty route.
 //
-// A route may take a small part of the memory limit. Before a repair follows a long one, it is *cut*: a link
-// on the way becomes an anchor, whose recipe is a placeholder with the rest of the route. So no path is long,
-// and all that lies below a cut shares one repair of what lies above it.
+// Long routes together may take a small part of the memory limit, beyond which the oldest are dropped. Before
+// a repair follows a long one, it is *cut*: a link on the way becomes an anchor, whose recipe is a
+// placeholder with the rest of the route. So no path is long, and all that lies below a cut shares one repair
+// of what lies above it.
 //
 // A recipe is kept only while a route starts from it, and yields if it pins ever more memory.
 //
@@ -29,6 +30,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <mutex>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -116,8 +118,8 @@ class Routes {
   void add_sighting(Sighting sighting);
   std::deque<Sighting> take_sightings();
 
-  // Gives up the sightings, and the recipes that pinned much at the last major collection, unless
-  // they are leased.
+  // Gives up the sightings, the long routes, and the recipes that pinned much at the last major collection,
+  // unless they are leased.
   void yield_large();
   // Gives up those that only other recipes reached then. A chain of them can pin any amount, although each
   // seems small: they share what they pin, and what has been spilled is not counted. Leased ones that pin
@@ -131,7 +133,7 @@ class Routes {
   // The steps of a collection. Tracing repeats until it returns false.
   void begin_collection(const heap::Collector& collector);
   bool trace_recipes(heap::Collector& collector);
-  void end_collection();
+  void end_collection(const heap::Collector& collector);
   // Whether a recipe pinned more at the last major collection than at the one before.
   [[nodiscard]] bool has_rising_recipe() const { return has_rising_recipe_; }
 
@@ -145,7 +147,9 @@ class Routes {
   };
 
   Value make_link(uint32_t kind, Value rest, uint64_t first, uint64_t second);
-  [[nodiscard]] bool is_full(Value route) const;
+  // Whether a link may be added to it.
+  bool may_grow(Value route);
+  void drop_long_routes(size_t most_stretches);
   void set_recipe(Value link, Value thunk);
   [[nodiscard]] bool is_leased(const Recipe& recipe) const { return leases_.contains(recipe.lease); }
   void yield_if(const auto& test);
@@ -161,6 +165,11 @@ class Routes {
   size_t young_sightings_ = 0;  // The last so many. The others hold nothing young.
   bool has_traced_sightings_ = false;
   uint64_t births_ = 0;
+  // The bits of the last link of each whole stretch of a long route. Weak. Evaluators add to it as they
+  // decode.
+  absl::flat_hash_set<uint64_t> stretches_;
+  std::mutex stretches_mutex_;
+  uint64_t last_dropped_birth_ = 0;  // No route that is as old may be long.
   absl::flat_hash_set<uint64_t> leases_;
   uint64_t lease_ = 0;
   size_t pinned_bytes_ = 0;  // By all recipes, so far in this major collection.

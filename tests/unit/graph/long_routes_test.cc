@@ -3,7 +3,8 @@
 #include <bit>
 #include <random>
 
-#include "graph/repair/routes.h"
+#include "graph/crossings.h"
+#include "graph/tables.h"
 #include "unit/graph/heaps.h"
 
 namespace lazuli::graph {
@@ -52,14 +53,21 @@ TEST(LongRoutes, EveryElementIsRepairedInAnyOrder) {
   }
 }
 
-TEST(LongRoutes, ThatOfAStreamTakesASmallPartOfTheLimit) {
+TEST(LongRoutes, ThoseOfManyStreamsTakeASmallPartOfTheLimit) {
   Heaps heaps(1);
   heap::Heap& heap = heaps[0].machine.heap();
-  Routes routes(heap);
-  size_t bytes = 0;
-  Value route = routes.through_peer(1, {1, 1}, {});
-  for (uint64_t cell = 0; !route.is_immediate(); route = routes.extend(route, {++cell % 2, 1}))
-    ASSERT_LT(bytes += route.header().words() * sizeof(Value), heap.limit_bytes() / 30);
+  Routes& routes = heaps[0].graph.innards().tables.routes;
+  std::vector<heap::Handle> streams;
+  for (int count = 0; count < 40; ++count)
+    streams.push_back(heaps[0].keep(routes.from_recipe(heaps[0].spark({}))));
+  for (int round = 0; round < 10; ++round) {
+    for (heap::Handle& route : streams) {
+      for (uint64_t cell = 0; cell < 4000; ++cell) route.set(routes.extend(route.get(), {cell % 2, 1}));
+    }
+    for (const bool is_major : {false, true}) heap.collect(is_major);
+    ASSERT_LT(heap.statistics().live_bytes, heap.limit_bytes() / 24);
+  }
+  EXPECT_TRUE(routes.find_anchor(streams.back().get(), 0).has_value());
 }
 
 }  // namespace
