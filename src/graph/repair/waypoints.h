@@ -23,15 +23,20 @@ class Waypoints : private heap::Roots {
   std::optional<Anchor> anchor(Value route, size_t number);
 
  private:
+  static constexpr size_t kLeastLinksPerPlace = 8;
+
   struct Place {
     Value value;
     size_t way = 0;
   };
 
+  void cut(Value route);
+  void make_room();
   void sweep(heap::Collector& collector) override;
 
   Tables& tables_;
   absl::flat_hash_map<uint64_t, Place> places_;  // By the bits of a link.
+  size_t links_per_place_ = kLeastLinksPerPlace;
 };
 
 }  // namespace lazuli::graph
