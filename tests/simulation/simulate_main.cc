@@ -117,7 +117,10 @@ void work(const Options& options, const std::vector<Shape>& shapes, Progress& pr
     progress.repairs += stats.repairs();
     progress.restarts += stats.restarts();
     progress.kills += verdict.must_be_repaired ? 1 : 0;
-    progress.restarting_kills += verdict.must_be_repaired && later_runs(stats) > 0 ? 1 : 0;
+    if (verdict.must_be_repaired && later_runs(stats) > 0) {
+      ++progress.restarting_kills;
+      fmt::print(stderr, "seed {}: a single kill sent the job back\n", desk.seed);
+    }
     progress.rollbacks += static_cast<uint64_t>(store::counter(stats, "rollbacks"));
     progress.stolen += stats.sparks_stolen();
     const auto count = [&](const char* name) {
