@@ -21,7 +21,7 @@ A tester, a model, found two faults in the first version.
 | Case | How it showed | Cause | Fix |
 | --- | --- | --- | --- |
 | ranges-2 | With no fault, 100 streams that were read in step filled a node | Each route had that share to itself | They share it |
-| ranges-1 | The scrambled reader above took 42 s of processor time, where a restart took 6 | The waypoints were all forgotten when they were full, and each element looked for a cut | They are thinned evenly, and a cut is looked for only if none is near |
+| ranges-1 | The scrambled reader above took 42 s of processor time, where a restart took 6 | The waypoints were all forgotten when they were full, and each element looked for a cut | They are thinned evenly, and a cut is looked for only if none is near. It took 9 s, in one run |
 
 **Cost.** Streams of such cells keep up to 1/32 of the limit in links, beside the 200 kB that each could keep before.
 

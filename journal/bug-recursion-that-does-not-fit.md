@@ -6,7 +6,21 @@ Case: K21, from the manual's limits.
 
 **Cause.** Tables have half of the limit, and then drop entries that are needed again.
 
-**Not fixed, and no fix was built.** Failing the job once it has repeated much would also fail one whose table is merely a cache that is too small. Dropped entries would have to go to the disk,
-with a filter in memory to spare most reads.
+Seconds of processor time under `eval`, in single runs:
+
+| Items | 1G | 16M | 8M |
+| --- | --- | --- | --- |
+| 17 | 0.6 | 0.7 | 1.6 |
+| 18 | 1.1 | 3.6 | Stopped after 20 s on the clock |
+| 19 | 1.4 | Likewise | Likewise |
+
+**Not fixed, and no fix was built.**
+
+| Considered | Why not |
+| --- | --- |
+| Fail the job once it has repeated much | It would also fail one whose table is merely a cache that is too small, and which ends today |
+| Put dropped entries on the disk, with a filter in memory | The filter takes about 2 bytes an entry, so it puts the cliff off by three or four items. A job with a small `--memory`, like the test's, has no disk |
+
+The two together may do: the disk first, and a failure only once that is full.
 
 **Test**, expected to fail: `Memo.ARecursionWhoseEntriesDoNotFitEndsSoon`.
