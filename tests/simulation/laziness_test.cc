@@ -37,6 +37,20 @@ TEST(Laziness, SoItDoesAfterARestore) {
   EXPECT_LT(store::counter(trial.stats(), "thunks_copied"), 100);
 }
 
+// Short runs end while a tree is being made, inside the thunk that picks it.
+TEST(Laziness, AThunkThatOnlyFindsATreeIsNotItsRecipe) {
+  for (const char* steps : {"3", "6", "12"}) {
+    const Program program =
+        Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/picks/Main.hs", {"64", steps});
+    for (const uint32_t run : {23, 50, 101}) {
+      Cluster cluster(1, {.nodes = 4, .settings = {.safe_points_per_run = run}, .slice = 100us}, program);
+      cluster.submit({});
+      ASSERT_TRUE(cluster.run_until_answered(cluster.network().now() + 1h));
+      EXPECT_EQ(cluster.answer(), program.evaluate()) << steps << " steps, in runs of " << run;
+    }
+  }
+}
+
 TEST(Laziness, RowsWithoutARecipeTravelTogether) {
   const store::Stats stats = run("begun", 100);
   EXPECT_GT(store::counter(stats, "thunks_copied"), 30'000);
