@@ -1,6 +1,5 @@
 #include "core/plain_lists.h"
 
-#include <array>
 #include <string_view>
 
 #include "core/traverse.h"
@@ -14,10 +13,8 @@ constexpr int kMostSteps = 2000;
 constexpr const Expr* kPlain = nullptr;
 
 bool is_range(std::string_view name) {
-  static constexpr std::array<std::string_view, 3> kTypes = {".Enum.Int.enumFrom", ".Enum.Integer.enumFrom",
-                                                             ".Enum.Char.enumFrom"};
-  return std::ranges::any_of(
-      kTypes, [&](std::string_view type) { return name.find(type) != std::string_view::npos; });
+  return name.starts_with("Lazuli.Enum.Enum.Int.enumFrom") ||
+         name.starts_with("Lazuli.Enum.Enum.Char.enumFrom");
 }
 
 }  // namespace
