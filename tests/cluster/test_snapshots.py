@@ -347,8 +347,9 @@ def test_the_files_of_snapshots_that_fail_do_not_pile_up(make_cluster, program):
     wait_for(lambda: count_written() > 7, "further tries", seconds=150)
 
 
-def test_a_job_that_went_without_its_sparks_is_resumed_without_them(make_cluster):
-    cluster = make_cluster(1, "--threads=2", "--node-memory=64M", "--node-disk=0")
+@pytest.mark.parametrize("disk", ["0", "4M"])
+def test_a_job_that_went_without_its_sparks_is_resumed_without_them(make_cluster, disk):
+    cluster = make_cluster(1, "--threads=2", "--node-memory=64M", f"--node-disk={disk}")
     command = [Path(__file__).parent / "open/programs/WideResults.hs", "--", 40, 125_000, 300_000_000, 5_000_000]
     job = cluster.submit("--time-limit=150", *command)
     wait_for(lambda: "without its sparks" in cluster.ok("log", job), "a run without sparks", seconds=150)

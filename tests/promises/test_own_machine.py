@@ -175,12 +175,13 @@ until_true works
 """)
 
 
-def test_a_job_waits_while_another_program_holds_the_machines_memory(script):
+@pytest.mark.parametrize("disk", ["0", "4M"])
+def test_a_job_waits_while_another_program_holds_the_machines_memory(script, disk):
     script(f"""
 available() {{ printf 'MemTotal: 2000000 kB\\nMemAvailable: %7d kB\\n' $1 1<> meminfo; }}
 available 2000000
 mount --bind meminfo /proc/meminfo
-lazuli cluster up lab --nodes 1 --node-memory 1G --node-disk 0
+lazuli cluster up lab --nodes 1 --node-memory 1G --node-disk {disk}
 available 20000
 job=$(lazuli submit --time-limit 60 {REPOSITORY}/tests/cluster/open/programs/Walker.hs -- 3000000 3 0)
 waits() {{ ! lazuli status $job | grep 'out of memory' || exit 1; grep -q 'attempt [1-9][0-9]' lab/logs/node0.log; }}
@@ -217,13 +218,14 @@ done
 """)
 
 
-def test_a_job_on_two_nodes_waits_while_another_program_holds_their_machines_memory(script):
+@pytest.mark.parametrize("disk", ["0", "4M"])
+def test_a_job_on_two_nodes_waits_while_another_program_holds_their_machines_memory(script, disk):
     """Its list of 96 MB needs both, and each may have only about 32 MiB of it meanwhile."""
     script(f"""
 available() {{ printf 'MemTotal: 2000000 kB\\nMemAvailable: %7d kB\\n' $1 1<> meminfo; }}
 available 2000000
 mount --bind meminfo /proc/meminfo
-lazuli cluster up lab --nodes 2 --threads 1 --node-memory 80M --node-disk 0
+lazuli cluster up lab --nodes 2 --threads 1 --node-memory 80M --node-disk {disk}
 available 20000
 job=$(lazuli submit --time-limit 60 {REPOSITORY}/tests/simulation/Late.hs -- 20000000 4000000)
 waits() {{ ! lazuli status $job | grep 'out of memory' || exit 1; grep -q 'attempt [1-9][0-9]' lab/logs/node?.log; }}

@@ -102,7 +102,7 @@ def assert_waits_for_a_node(cluster, bring_back, *command):
     assert_as_under_eval(cluster, job, command)
 
 
-@WITH_A_DISK_OR_NONE
+@pytest.mark.parametrize("disk", [[], NO_DISK, ["--node-disk=4M"]], ids=["disk", "peer", "both"])
 def test_a_job_that_needs_two_nodes_waits_for_one_that_is_paused(make_cluster, disk):
     cluster = make_cluster(2, "--threads=1", "--node-memory=32M", *disk)
     cluster.pause("node1")
