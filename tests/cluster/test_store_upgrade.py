@@ -33,7 +33,7 @@ def old_store(tmp_path, commit):
     return replicas, ada, facts
 
 
-@pytest.mark.parametrize("commit", ["cb4f119", "c0a3d64", "9238bc0", "80d3484f"])
+@pytest.mark.parametrize("commit", ["cb4f119", "c0a3d64", "9238bc0", "80d3484f", "cd8af6dc"])
 def test_an_old_store_opens_whole(tmp_path, program, commit):
     replicas, ada, facts = old_store(tmp_path, commit)
     held = replicas.records(0)
@@ -60,6 +60,8 @@ def test_an_old_store_opens_whole(tmp_path, program, commit):
         if "reader" in facts:
             reader = program('main = readFile "table" >>= putStr\n')
             assert ada.submit("--id=reader", "--data=table", reader) == facts["reader"]
+            if "second_reader" in facts:
+                assert ada.submit("--id=second", "--data=table", reader) == facts["second_reader"]
             assert ada.ok("put", "table", "-", input=b"kept\n") == "table=2\n"
             assert ada.ok("run", "--time-limit=60", "--data=table", reader) == "kept\n"
             assert ada.ok("result", "--wait", "keeper") == "deleted\n"
