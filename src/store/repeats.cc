@@ -1,6 +1,7 @@
 #include "store/repeats.h"
 
 #include <algorithm>
+#include <set>
 
 #include "store/encoding.h"
 #include "store/store_error.h"
@@ -52,13 +53,23 @@ const Source* find_source(const Program& program, std::string_view module) {
   return found == program.sources().end() ? nullptr : &*found;
 }
 
-bool have_same_own_files(const Program& job, const Program& repeat) {
-  return job.sources(0).text() == repeat.sources(0).text() &&
-         std::ranges::all_of(job.sources(), [&](const Source& then) {
-           const Source* now = find_source(repeat, then.module());
-           if (now == nullptr) return then.version() != 0;
-           return now->text() == then.text() || (now->version() != 0 && then.version() != 0);
-         });
+bool has_same_own_code(const Program& job, const Commit& repeat) {
+  std::set<std::string_view> imported;
+  for (const Source& source : job.sources())
+    imported.insert(source.imports().begin(), source.imports().end());
+  const auto is_kept = [&](const Source& then) {
+    const Source* now = find_source(repeat.program(), then.module());
+    if (now == nullptr) return then.version() != 0;
+    return now->text() == then.text() || (now->version() != 0 && then.version() != 0);
+  };
+  const auto hides_the_library = [&](const Source& now) {
+    return now.version() == 0 && imported.contains(now.module()) && find_source(job, now.module()) == nullptr;
+  };
+  const auto is_used = [&](const ModuleVersion& pin) { return find_source(job, pin.module()) != nullptr; };
+  return job.sources(0).text() == repeat.program().sources(0).text() &&
+         std::ranges::all_of(job.sources(), is_kept) &&
+         std::ranges::none_of(repeat.program().sources(), hides_the_library) &&
+         std::ranges::all_of(repeat.pins(), is_used);
 }
 
 bool has_same_data(const JobRecord& job, const Commit& commit) {

@@ -48,7 +48,7 @@ Task<bool> Session::prepare_repeat(const Submission& submission, std::string use
       own.push_back(source.module());
   }
   if (!own.empty() && submission.find_modules) submission.find_modules(own, *commit.mutable_program());
-  if (!have_same_own_files(program, commit.program())) refuse_other_work(id);
+  if (!has_same_own_code(program, commit)) refuse_other_work(id);
   *commit.mutable_program() = program;
   const bool is_data_newest = has_same_data(job, commit);
   *commit.mutable_data() = job.data();

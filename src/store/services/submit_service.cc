@@ -208,7 +208,7 @@ Task<> SubmitService::require_same_work(Hash id, const JobRecord& job, Commit re
     return source.version() != 0 && then != nullptr && then->version() != source.version();
   };
   const bool has_newer_code = std::ranges::any_of(repeat.program().sources(), is_newer);
-  const bool has_same_files = have_same_own_files(program, repeat.program());
+  const bool has_same_files = has_same_own_code(program, repeat);
   *repeat.mutable_program() = std::move(program);
   *repeat.mutable_data() = job.data();
   if (has_same_files && job.content() == content_of(job.user(), repeat).view()) co_return;

@@ -1,4 +1,6 @@
 // Submissions that are repeated with their key: see Note [Repeats].
+#include "store/repeats.h"
+
 #include "unit/store/data_world.h"
 
 namespace lazuli::store {
@@ -176,6 +178,22 @@ TEST_F(AfterLostContact, NorIfItNamesOtherVersions) {
   data = {{"t", 1}};
   EXPECT_EQ(submit({.key = key}), job);
   EXPECT_FALSE(receipt().is_outdated);
+}
+
+TEST_F(AfterLostContact, NorIfItPinsAModuleThatTheJobLacks) {
+  const std::string key = lose_contact_at('J');
+  pins["Unused"] = 1;
+  expect_other_work({.key = key});
+}
+
+TEST(Repeats, AFileThatHidesAModuleOfTheLibraryIsOtherCode) {
+  Commit repeat;
+  *repeat.mutable_program() = Toy().submission().program;
+  repeat.mutable_program()->mutable_sources(0)->add_imports("Data.List");
+  const Program job = repeat.program();
+  EXPECT_TRUE(has_same_own_code(job, repeat));
+  *repeat.mutable_program()->add_sources() = source_of("Data.List", "mine");
+  EXPECT_FALSE(has_same_own_code(job, repeat));
 }
 
 TEST_F(AfterLostContact, NorAfterItsDataWasDeleted) {
