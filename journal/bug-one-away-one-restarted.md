@@ -6,6 +6,8 @@ Case: K18. It was on record as a limit, with [an argument](bug-limits-of-three.m
 So the peer that took a hand-over knows that none has been acknowledged without it: Note [Handing over] in `src/store/records/merger.h`. It admits users and shows saved results by itself.
 
 The model found a fault in the first version. A retired replica's merges did not end a bequest, so one could acknowledge unmerged, retire, become merged, and then confirm.
+The tester of these fixes, a model, found two more. `delete` said on the heir's word that a saved job had not finished (handover-3), and now needs a certain read for that.
+The heir knew only one life of the third replica, and so refused a job between two of its restarts (handover-5).
 
 | Still refused | Why |
 | --- | --- |

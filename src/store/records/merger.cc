@@ -19,6 +19,7 @@ constexpr size_t kCopyBytes = size_t{4} << 20;
 // Short of room, it takes so few at once that they cannot use up what deleting needs.
 constexpr size_t kScarceCopyRecords = 32;
 constexpr size_t kPageDebts = 512;
+constexpr size_t kRememberedLives = 1024;
 
 bool is_about_a_run(Kind kind) {
   return kind == Kind::kJob || kind == Kind::kLease || kind == Kind::kOutcome || kind == Kind::kTombstone;
@@ -207,6 +208,9 @@ Task<> Merger::pull(size_t replica, bool& is_complete) {
     const Reply page = co_await ask_for_page(replica, detour ? detour->cursor : source.cursor);
     if (life != ledger_.life()) co_return;
     loss_alarm_.hear(replica, page.note());
+    if (source.lives.empty() || source.lives.back() != page.standing().life())
+      source.lives.push_back(page.standing().life());
+    if (source.lives.size() > kRememberedLives) source.lives.pop_front();
     source.free_bytes = page.standing().free_bytes();
     source.unix_offset =
         std::chrono::milliseconds(page.standing().unix_ms()) - rpc_.executor().now().time_since_epoch();

@@ -36,6 +36,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -105,7 +106,7 @@ class Merger {
     uint64_t life = 0;
     uint64_t pages_given = 0;
     uint64_t position = 0;
-    uint64_t third_life = 0;
+    size_t third = 0;  // The replica that stays too.
   };
   struct Source {
     // The last lives in which a pull was tried; reached the log's end; left out nothing.
@@ -121,6 +122,7 @@ class Merger {
     std::optional<Future<bool>> resting;
     uint64_t pages_given = 0;  // To it, unless it had retired.
     Bequest bequest;
+    std::deque<uint64_t> lives;  // The latest of its own that have been heard.
   };
   struct Shortcut {
     Cursor cursor;

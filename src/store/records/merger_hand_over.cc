@@ -29,11 +29,10 @@ Task<> Merger::inherit(size_t replica) {
   const Pulled pulled = co_await pull;
   if (pulled != true || life != ledger_.life() || !standing().merged()) co_return;
   const auto [first, second] = peers_.others();
-  const Source& third = sources_.at(replica == first ? second : first);
   sources_.at(replica).bequest = {.life = life,
                                   .pages_given = pages_given,
                                   .position = ledger_.contents().last_position(),
-                                  .third_life = third.cursor.merged().life()};
+                                  .third = replica == first ? second : first};
   spdlog::info("{} stops, and has handed over", peers_.peer(replica).address.str());
 }
 
@@ -55,7 +54,7 @@ bool Merger::holds_every_removal(const Keys& keys) {
     if (!job || job->position() <= held->position) return job.has_value();
     const auto record = ledger_.get_as<JobRecord>(job->key());
     return record && std::ranges::all_of(record->witnesses(), [&](uint64_t life) {
-             return life == held->life || life == held->third_life;
+             return life == held->life || std::ranges::count(sources_.at(held->third).lives, life) != 0;
            });
   });
 }

@@ -426,7 +426,10 @@ Task<std::optional<JobRecord>> JobService::remove(const net::Identity& identity,
     deleted_job(id);
   }
   if (!seen.job || !seen.outcome) seen = co_await look_up(identity, id);
-  if (!seen.outcome) reject("job {} has not finished: cancel it first", id.hex());
+  if (!seen.outcome) {
+    seen.view.require_certain(seen.job.value().witnesses());
+    reject("job {} has not finished: cancel it first", id.hex());
+  }
   if (!request.is_announced()) {
     try {
       co_await quorum_.write(announcement(id));

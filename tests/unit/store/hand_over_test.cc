@@ -58,6 +58,14 @@ TEST_F(HandOver, UsersSubmitReadAndDeleteThoughAnotherReplicaThenLosesItsDisk) {
   }
 }
 
+TEST_F(HandOver, OrRestartsBothBeforeAndAfterAJob) {
+  world.retire(2);
+  restart(1);
+  const Hash later = save();
+  restart(1);
+  EXPECT_EQ(status(later), "0");
+}
+
 TEST_F(HandOver, OrIsPaused) {
   world.retire(2);
   world.network.pause(address(0));
@@ -72,6 +80,7 @@ TEST_F(HandOver, NoJobOrResultIsDenied) {
   restart(1);
   EXPECT_THAT(status(Hash::of("unknown")), StartsWith("69"));
   EXPECT_THAT(status(running), StartsWith("69"));
+  EXPECT_THAT(remove(running), StartsWith("69"));
 }
 
 TEST_F(HandOver, ItBringsTheHeirADeletionThatItHadMissed) {
