@@ -15,6 +15,7 @@ An earlier release would take the new outcome for a failure, so the database's v
 
 **Credentials.** Nodes keep their ends: Note [Ended credentials] in `src/store/witness.h`. Giving back the revocation's own record was rejected: a restored store hands out lower serials again, so a late node would revoke a new credential and cancel its jobs.
 The old one works from the restore until such a node has joined.
+At first a node was told only of the last credential, and only by the try that replaced it. The tester of these fixes, a model, showed both gaps (handover-2, handover-1). A user's record now lists its last 64 serials, and every try tells the nodes.
 
 **Deletions: no fix can work.** A restore is for when the machines are gone. The backups and `cluster.toml` are then all there is, and they are the same whether or not a deletion followed them. The same holds for a revocation, once the nodes' folders are gone.
 Nodes could keep tombstones for good too, but a restore promises all that was there at the backups, and is the only way back from a wrong `prune`.

@@ -11,8 +11,8 @@
 //
 // Note [Ended credentials]
 // A restore of all three replicas would make a credential good again that was revoked or replaced after the
-// backups. So every node is given a record that ends just that one, and keeps it for good. It offers these
-// when it starts, and whenever it loses a replica.
+// backups. So every node is given the user's new record, and keeps it for good. It offers these when it
+// starts, and whenever it loses a replica. Each ends only the credentials that it lists.
 #pragma once
 
 #include <deque>

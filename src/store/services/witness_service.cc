@@ -90,10 +90,7 @@ Task<> WitnessService::tell_unless_on_all(std::vector<Record> tombstones, JobVie
   co_await tell(std::move(nodes), std::move(request));
 }
 
-// Nobody holds the next serial, and every later credential has a higher one.
-Task<> WitnessService::tell_end_of_credential(User user, bool is_revoked) {
-  user.set_serial(user.serial() + 1);
-  user.set_revoked(is_revoked);
+Task<> WitnessService::tell_change(const User& user) {
   Request request;
   const Record& end = *request.mutable_keep()->add_records() = user_record(user);
   request.mutable_keep()->set_subject(end.checksum());
@@ -112,9 +109,16 @@ Task<Reply> WitnessService::hear(const Testimony& testimony) {
 
 // After a restore, the user may have been given a new credential with a lower serial.
 Task<Reply> WitnessService::hear_of_credential(const Record& end) {
-  const auto ended = decode<User>(end.value());
-  const UserView seen = co_await read_user(quorum_, ended.name());
-  if (seen.user.serial() + 1 == ended.serial()) co_await quorum_.write(user_record(ended));
+  const auto later = decode<User>(end.value());
+  const UserView seen = co_await read_user(quorum_, later.name());
+  for (const uint64_t ended : later.ended_serials()) {
+    // Nobody holds the next serial, and every later credential has a higher one.
+    if (seen.user.revoked() || (seen.user.serial() != ended && seen.user.serial() != ended + 1)) continue;
+    User user = seen.user;
+    user.set_serial(ended + 1);
+    user.set_revoked(later.revoked() || later.last_revocation() > ended);
+    co_await quorum_.write(user_record(user));
+  }
   seen.view.require_certain();
   co_return Reply();
 }

@@ -16,8 +16,7 @@ class WitnessService {
   Task<Reply> copy_of(Hash job);
   // For a deletion that two replicas have stored. `seen` is the job from before it.
   Task<> tell_deletion(std::vector<Record> tombstones, const JobView& seen);
-  // `user` is the record that was replaced.
-  Task<> tell_end_of_credential(User user, bool is_revoked);
+  Task<> tell_change(const User& user);
   // Throws StoreError.
   Task<Reply> hear(const Testimony& testimony);
 

@@ -198,6 +198,30 @@ TEST_F(Witnesses, ARestoreRevivesNoCredentialThatWasRevokedOrReplaced) {
   }
 }
 
+TEST_F(Witnesses, NorOneThatWasReplacedWithoutTheNodeBeforeItsUserWasRevoked) {
+  const net::Identity first = world.add_user("ann");
+  const MemoryTable backup = back_up();
+  stop_node(0);
+  world.add_user("ann");
+  start_node(0);
+  revoke("ann");
+  restore(backup);
+  EXPECT_THAT(use(first), HasSubstr("has been revoked"));
+}
+
+TEST_F(Witnesses, NorOneWhoseRevocationHadToBeRepeated) {
+  const net::Identity ann = world.add_user("ann");
+  const MemoryTable backup = back_up();
+  tap_requests(world, [](const net::Address&, const net::Message&, const Request& request) {
+    return !request.has_keep();
+  });
+  revoke("ann");
+  world.network.set_tap(nullptr);
+  revoke("ann");
+  restore(backup);
+  EXPECT_THAT(use(ann), HasSubstr("has been revoked"));
+}
+
 TEST_F(Witnesses, ALateNodeEndsNoCredentialThatWasGivenOutAfterTheRestore) {
   world.add_user("ann");
   const MemoryTable backup = back_up();
