@@ -143,10 +143,14 @@ std::vector<std::string> explain_idle_part(const wire::Tally& total, const store
   const std::string on_waiting =
       fmt::format("waiting on fetches and shared thunks took {:.0f}% of the {}s' time{}", 100 * waiting, noun,
                   chief_function(", most of all in", total.waits(), executable));
+  const double stretch =
+      idleness.stretch_seconds * static_cast<double>(capacity.threads - 1) / capacity.seconds;
+  const std::string on_stretch = fmt::format("a sequential stretch: one {} worked alone for {:.2f} s{}", noun,
+                                             idleness.stretch_seconds, in_stretches);
   std::vector<std::string> notes;
 
   // Then the idleness is the scheduler's choice, and no fault of the sparks' number. But a debt also stands
-  // for as long as sparks wait for a shared thunk.
+  // for as long as sparks wait for a shared thunk, or one long spark runs.
   if (const double share = counter(root, "in_debt_seconds") / stats.run_seconds();
       share > 5 * kNotable &&
       (counter(root, "threads") == 1 || idleness.stretch_seconds < 5 * kNotable * stats.run_seconds())) {
@@ -154,6 +158,7 @@ std::vector<std::string> explain_idle_part(const wire::Tally& total, const store
         "spreading did not pay, so for {:.0f}% of the run most sparks were kept on one node: moving them and "
         "their data took longer than running them. Give each more work for its input and result",
         100 * std::min(share, 1.0)));
+    if (stretch > kNotable) notes.push_back(on_stretch);
     if (waiting > kNotable) notes.push_back(on_waiting);
     return notes;
   }
@@ -164,10 +169,7 @@ std::vector<std::string> explain_idle_part(const wire::Tally& total, const store
     if (share > kNotable) unexplained -= share;
     return share > kNotable;
   };
-  if (is_notable(idleness.stretch_seconds * static_cast<double>(capacity.threads - 1) / capacity.seconds)) {
-    notes.push_back(fmt::format("a sequential stretch: one {} worked alone for {:.2f} s{}", noun,
-                                idleness.stretch_seconds, in_stretches));
-  }
+  if (is_notable(stretch)) notes.push_back(on_stretch);
   if (is_notable(waiting)) notes.push_back(on_waiting);
   if (const double share = counter(stats, "communicating_seconds") / capacity.seconds; is_notable(share)) {
     notes.push_back(fmt::format("moving sparks and data took {:.0f}% of the {}s' time", 100 * share, noun));

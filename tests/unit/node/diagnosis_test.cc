@@ -1,0 +1,32 @@
+#include "node/diagnosis.h"
+
+#include <gmock/gmock.h>
+
+namespace lazuli::node {
+namespace {
+
+using testing::ElementsAre;
+using testing::StartsWith;
+
+TEST(Diagnosis, ADebtDoesNotHideASequentialStretch) {
+  wire::Tally tally;
+  store::Stats& stats = *tally.mutable_stats();
+  stats.set_run_seconds(1);
+  stats.set_cpu_seconds(1);
+  stats.set_sparks_created(100);
+  for (const char* name : {"threads", "nodes_with_code", "work_seconds", "in_debt_seconds"})
+    (*stats.mutable_more())[name] = 1;
+  wire::Timeline& timeline = *tally.add_timelines();
+  timeline.set_interval_ns(1'000'000'000);
+  timeline.add_evaluating(1000);
+  timeline.add_collecting(0);
+  timeline.add_communicating(0);
+  timeline.add_waiting_for_data(0);
+  timeline.add_waiting_for_turn(0);
+  timeline.add_places(0);
+  EXPECT_THAT(explain_speedup(tally, stats, 8, {}),
+              ElementsAre(StartsWith("spreading did not pay"), StartsWith("a sequential stretch")));
+}
+
+}  // namespace
+}  // namespace lazuli::node
