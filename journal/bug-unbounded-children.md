@@ -23,7 +23,7 @@ Cases: K9, which the manual admitted; worker-1, worker-2 and K45, found by the w
 | **Seccomp notifications** | No privileges are needed, only Linux 5.5 |
 
 **What is left.** One core beyond the grant is allowed, since an honest loop answers messages without one, and stopping it would hold up other nodes. Memory is still
-sampled, and shared pages that are mapped out are not resident (`test_a_job_that_hides_its_memory_is_ended` is expected to fail). Only a control group closes those. Where the system gives no notifications, processes are counted but not bounded.
+sampled, and [a little](bug-hidden-memory.md) is not counted. Only a control group closes those. Where the system gives no notifications, processes are counted but not bounded.
 
 **Cost.** Each new thread waits for the zygote. `cpu_seconds` now includes communicating and searching for work, so it is higher.
 

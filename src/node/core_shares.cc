@@ -134,18 +134,15 @@ void CoreShares::enforce_grant(Key job, Post& post, Time now) {
 
 void CoreShares::note_turns(Duration time) {
   if (!is_contended_ && next_release_ == kNever) return;
-  double allotted = 0;
+  const auto cores = static_cast<double>(holders_.size());
   std::map<std::string_view, double> by_user;
-  for (const auto& [job, post] : posts_) {
-    allotted += post.allotted;
-    by_user[post.user] += post.allotted;
-  }
+  for (const auto& [job, post] : posts_) by_user[post.user] += post.allotted;
   for (auto& [job, post] : posts_) {
     if (post.suspended_until) {
       post.turns.add(time, post.own_rivals_part);
     } else if (post.wanted > post.allotted) {
       post.turns.add(time * (post.wanted - post.allotted) / post.wanted,
-                     (by_user[post.user] - post.allotted) / (allotted - post.allotted));
+                     (by_user[post.user] - post.allotted) / (cores - post.allotted));
     }
   }
 }

@@ -162,6 +162,19 @@ TEST_F(Shares, ANarrowJobLosesAllTheTimeThatItWaits) {
   EXPECT_NEAR(seconds(shares_.take_turns(1).of_own_user), 7.5, 0.3);
 }
 
+TEST_F(Shares, TimeLostToAJobThatHasEndedIsStillATime) {
+  add("ada", kCores);
+  run_for(5s);
+  const FakeWorker& holder = add("bob", kCores);
+  run_for(kStep);
+  ASSERT_EQ(holder.running(), kCores);
+  shares_.remove(2);
+  shares_.step(now_);
+  const CoreShares::Turns turns = shares_.take_turns(1);
+  EXPECT_EQ(turns.of_own_user, 0s);
+  EXPECT_EQ(turns.of_other_users, kStep);
+}
+
 TEST_F(Shares, ASuspensionIsTimeLostToTheJobsThatItIsFor) {
   FakeWorker& job = add("ada", 1);
   job.lawless = kCores;
