@@ -223,7 +223,7 @@ evalTuple5 sa sb sc sd se (a, b, c, d, e) = (,,,,) <$> sa a <*> sb b <*> sc c <*
 parTuple5 sa sb sc sd se = evalTuple5 (rparWith sa) (rparWith sb) (rparWith sc) (rparWith sd) (rparWith se)
 
 ($|), ($||) :: (a -> b) -> Strategy a -> a -> b
-(f $| strategy) x = runEval (f <$> strategy x)
+(f $| strategy) x = let y = x `using` strategy in y `pseq` f y
 (f $|| strategy) x = let y = x `using` strategy in y `par` f y
 
 (.|), (.||) :: (b -> c) -> Strategy b -> (a -> b) -> a -> c

@@ -18,7 +18,7 @@ def finishes(make_cluster):
     return run
 
 
-@pytest.mark.parametrize("mode", ["hidden", "waited", "rare"])
+@pytest.mark.parametrize("mode", ["hidden", "waited", "rare", "searched"])
 def test_an_expensive_thunk_finishes_once(finishes, mode):
     count, _ = finishes(mode)
     assert count == 1

@@ -1,0 +1,3 @@
+import Control.Parallel.Strategies
+
+main = print ((const True $| r0) (error "it is forced" :: Int))
