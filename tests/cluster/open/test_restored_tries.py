@@ -1,0 +1,26 @@
+"""A lazy trie should travel as its recipe after a restore too."""
+
+import signal
+
+from harness import REPOSITORY, signal_workers, wait_for
+from known_bugs import TRIES, known_bug
+from stage import has_ended, setting_up
+
+MOST_COPIES = 100_000  # There are about 50 without a fault.
+
+
+@known_bug("the nodes no longer know that the tries which they had grown are one")
+def test_a_restored_trie_is_not_copied_thunk_by_thunk(make_cluster):
+    cluster = make_cluster(6, "--threads=1", "--node-memory=600M")
+
+    def count(job, name):
+        return cluster.status(job)["stats"].get(name, 0)
+
+    for _ in TRIES:
+        with setting_up():
+            job = cluster.submit("--time-limit=30", REPOSITORY / "tests/cluster/open/programs/Kalah.hs", "--", 11, 4000)
+            wait_for(lambda: count(job, "snapshots") or has_ended(cluster, job), "a snapshot", seconds=120)
+            signal_workers(cluster.members()[cluster.status(job)["root"] or "node0"]["pid"], signal.SIGKILL)
+            wait_for(lambda: count(job, "thunks_copied") > MOST_COPIES or has_ended(cluster, job), "the end",
+                     seconds=120)
+        assert not count(job, "rollbacks") or count(job, "thunks_copied") <= MOST_COPIES
