@@ -213,6 +213,20 @@ TEST(Snapshots, ASlowRootHandsItsJobOver) {
   EXPECT_LT(time(0), 1.1 * time(1));
 }
 
+// The last spark of a round would take it five times as long.
+TEST(Snapshots, AndThenHoldsUpNoRound) {
+  const Program program = workload("share", {"rounds", "1", "8", "30"});
+  const double without_it = seconds(Trial(program, 3, 10ms).finish());
+  double total = 0;
+  for (uint64_t seed = 2; seed <= 4; ++seed) {
+    Trial trial(program, 4, 10ms, {}, seed);
+    trial.network().run_for(1s);
+    trial.node(trial.root().value_or(0))->slow_down(5);
+    total += seconds(trial.finish());
+  }
+  EXPECT_LT(total / 3, 1.1 * without_it);
+}
+
 TEST(Snapshots, AJobThatIsCancelledOrPassesItsLimitTakesALastOne) {
   const Program program = workload("queens", {"12", "4"});
   spdlog::set_level(spdlog::level::off);

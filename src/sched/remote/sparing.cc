@@ -117,6 +117,15 @@ bool Sparing::is_premature(const Group& group, Time now) const {
          heap_.would_wait(group.thunk(), group.sibling());
 }
 
+// The other nodes would finish the whole list before a slow thief had finished one spark, and then wait.
+bool Sparing::would_end_last(const Group& group, Duration each, const Appetite& appetite) const {
+  constexpr Duration kLeastSpark = 100ms;
+  constexpr double kMargin = 2;  // It may get one that is longer than the mean, or two at once.
+  const auto others = static_cast<double>((nodes_ - 1) * scheduler_.evaluators());
+  return appetite.slowness > 1 && each >= kLeastSpark &&
+         static_cast<double>(group.size()) < kMargin * (appetite.slowness - 1) * others;
+}
+
 // See Note [Hands]. The first sparks' hands may have been made by their readers.
 bool Sparing::awaits_hands(const Group& group) {
   graph::Hands& hands = heap_.hands();
@@ -141,7 +150,7 @@ bool Sparing::suits(const Group& group, const Appetite& appetite, Time now) {
       std::ranges::count(appetite.held, Stalls::any_depth(group.code())) > 0)
     return false;
   const std::optional<Duration> each = scheduler_.expected_time(group);
-  if (awaits_hands(group)) return false;
+  if (awaits_hands(group) || (each && would_end_last(group, *each, appetite))) return false;
   // Nothing bounds what a hand costs that could not be dealt.
   if (debt_.surcharge() > batch_time() && heap_.hands().has_hand(group.thunk(), group.sibling()))
     return false;

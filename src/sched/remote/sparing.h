@@ -38,6 +38,7 @@ struct Appetite {
   size_t idle = 1;                // Of those.
   std::vector<Grains::Key> held;  // It takes none of these. See Note [Stalls].
   bool is_new = false;            // It has none of the job's data.
+  double slowness = 1;            // If it is far slower: how long one more takes it, in this node's sparks.
 };
 
 class Sparing {
@@ -80,6 +81,7 @@ class Sparing {
   [[nodiscard]] bool is_worth_reordering(const Group& group, Time now) const;
   [[nodiscard]] bool is_worth_lending(const Group& group, Duration each) const;
   [[nodiscard]] bool is_premature(const Group& group, Time now) const;
+  [[nodiscard]] bool would_end_last(const Group& group, Duration each, const Appetite& appetite) const;
   bool awaits_hands(const Group& group);
   bool suits(const Group& group, const Appetite& appetite, Time now);
   const Group* find_spare(const Appetite& appetite, Time now);

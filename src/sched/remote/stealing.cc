@@ -28,6 +28,10 @@ constexpr int kLeadBatches = 4;
 // The root takes the others to be idle once it has had no dealings with them for so long.
 constexpr Duration kQuietTime = 20ms;
 
+// A slow thief that is refused gets no new figure. So it counts as slow for a while for each recent one.
+constexpr double kSlowShare = 0.3;
+constexpr int kMostSlowPaces = 5;
+constexpr Duration kSlowPerPace = 1s;
 // A straggler that has been relieved steals nothing for this long.
 constexpr Duration kReliefTime = 5s;
 // A busy machine may hold up any process for a moment.
@@ -280,6 +284,10 @@ void Stealing::ask(const net::Peer& victim, const Appetite& appetite, Time now) 
   request.set_is_new(is_new());
   write_kinds(*request.mutable_held(), appetite.held);
   request.set_idle(appetite.idle);
+  if (now < paced_at_ + slow_paces_ * kSlowPerPace) {
+    request.set_slow_share(slow_share_);
+    request.set_slow_tasks(scheduler_.tasks().ready() + scheduler_.tasks().stalled());
+  }
   request.set_longest_ns(appetite.longest.count());
   if (appetite.kind == Wish::kEarlier) write_rank(*request.mutable_before(), appetite.before);
   if (const Grains::Timing timing = scheduler_.grains().take_news(); timing.count > 0) {
@@ -354,13 +362,16 @@ void Stealing::on_request(const net::Peer& from, const wire::Request& request, T
   if (request.appetite() > static_cast<uint32_t>(Wish::kEarlier)) throw Error("malformed request for sparks");
   read_timing(request.timing());
   const size_t evaluators = std::clamp<size_t>(request.evaluators(), 1, heap::kMaxEvaluators);
+  const double turns = 1 + request.slow_tasks() / static_cast<double>(evaluators);
+  const bool is_slow = request.slow_share() > 0 && request.slow_share() < kSlowShare * share_;
   const Appetite appetite{static_cast<Wish>(request.appetite()),
                           Duration(request.longest_ns()),
                           read_rank(request.before()),
                           evaluators,
                           std::clamp<size_t>(request.idle(), 1, evaluators),
                           read_kinds(request.held()),
-                          request.is_new()};
+                          request.is_new(),
+                          is_slow ? turns * share_ / request.slow_share() : 1};
   scheduler_.dealer().on_thief(from, evaluators);
   sparing_.set_round_trip(host_.estimate(from).round_trip);
   const Batch batch = sparing_.spare(appetite, 1, now);
@@ -396,6 +407,10 @@ void Stealing::serve_waiters(Time now) {
 
 void Stealing::on_pace(const Pace& pace, Time now) {
   share_ = pace.share();
+  paced_at_ = now;
+  slow_paces_ =
+      share_ < kSlowShare ? std::min(slow_paces_ + 1, kMostSlowPaces) : std::max(slow_paces_ - 1, 0);
+  if (share_ < kSlowShare) slow_share_ = share_;
   if (pace.lag() < kLeastLag || 2 * pace.lag() < now - scheduler_.tasks().first_start().value_or(now)) return;
   wire::Steal message;
   message.mutable_straggling()->set_share(share_);

@@ -164,7 +164,10 @@ class Stealing {
   bool is_stopped_ = false;
   Time rests_until_;
   Time relieved_until_;
-  double share_ = 0;             // As in Pace.
+  double share_ = 0;  // As in Pace.
+  Time paced_at_;
+  int slow_paces_ = 0;           // Of late, less the others.
+  double slow_share_ = 0;        // The last of those.
   std::set<net::Peer> lenders_;  // Since it last had no work.
 
   std::optional<Question> question_;
