@@ -27,14 +27,21 @@ std::vector<std::string> bulky_keys(const JobRecord& job, const Manifest& result
   return keys;
 }
 
+size_t holders_of(const Record& record, const View& view) {
+  return std::ranges::count_if(view.held, [&](const std::vector<Record>& held) {
+    return std::ranges::any_of(
+        held, [&](const Record& own) { return own.key() == record.key() && !supersedes(record, own); });
+  });
+}
+
 }  // namespace
 
-// One that counts as up may be silent, or full.
+// One that counts as up may be silent, or have no room for the record or for its chunks.
 Task<bool> WitnessService::is_on_all(std::string key) {
   for (bool has_waited = false; !quorum_.lacks_third(); has_waited = true) {
     const View view = co_await quorum_.read_from_all({key});
-    if (view.held.size() < kReplicas) break;
-    if (std::ranges::none_of(view.held, [](const auto& held) { return held.empty(); })) co_return true;
+    if (view.held.size() < kReplicas || view.has_full_disk()) break;
+    if (view.records.contains(key) && holders_of(view.records.at(key), view) == kReplicas) co_return true;
     if (has_waited) break;
     co_await rpc_.executor().sleep(kUsualLag);
   }
@@ -48,7 +55,13 @@ Task<Reply> WitnessService::copy_of(Hash job) {
   if (!seen.job || !seen.outcome) co_return reply;
   // They are given back in this order, so that the job does not run again.
   for (const std::string& key : bulky_keys(*seen.job, seen.outcome->result())) {
-    if (std::optional<Record> record = ledger_.get(key)) *reply.add_records() = std::move(*record);
+    if (std::optional<Record> record = ledger_.get(key)) {
+      *reply.add_records() = std::move(*record);
+      continue;
+    }
+    // This may be the replica that is full.
+    View view = co_await quorum_.read({key});
+    if (view.records.contains(key)) *reply.add_records() = std::move(view.records.at(key));
   }
   for (const Kind kind : {Kind::kOutcome, Kind::kJob}) *reply.add_records() = *seen.view.find(kind, job);
   co_return reply;
@@ -127,9 +140,9 @@ Task<Reply> WitnessService::hear_of_job(const Testimony& testimony) {
   const Hash job = Hash::from_bytes(testimony.subject());
   const bool is_deletion = begins_with(testimony, Kind::kTombstone);
   std::set<std::string> keys{key_of(Kind::kOutcome, job), key_of(Kind::kTombstone, job)};
-  for (const Record& record : testimony.records()) {
-    if (!is_bulky(kind_of(record.key()))) keys.insert(record.key());
-  }
+  std::set<std::string> bulky;
+  for (const Record& record : testimony.records())
+    (is_bulky(kind_of(record.key())) ? bulky : keys).insert(record.key());
   const View view = co_await quorum_.read_from_all({keys.begin(), keys.end()});
   Reply reply;
   if (const Record* grave = view.find(Kind::kTombstone, job); grave != nullptr && !is_deletion) {
@@ -143,15 +156,19 @@ Task<Reply> WitnessService::hear_of_job(const Testimony& testimony) {
     loss_alarm_.raise();
     reply.set_results_may_be_lost(true);
   }
+  View parts;
+  if (!bulky.empty()) parts = co_await quorum_.read_summaries({bulky.begin(), bulky.end()});
+  reply.set_more(!bulky.empty() && view.has_full_disk());
   for (const Record& record : testimony.records()) {
-    const auto holders = std::ranges::count_if(view.held, [&](const std::vector<Record>& held) {
-      return std::ranges::any_of(
-          held, [&](const Record& own) { return own.key() == record.key() && !supersedes(record, own); });
-    });
-    if (holders == kReplicas || (is_bulky(kind_of(record.key())) && !is_lost)) continue;
-    reply.set_more(true);
-    if (holders > 0) continue;
+    if (bulky.contains(record.key())) {
+      if (parts.records.contains(record.key())) continue;
+    } else {
+      const size_t holders = holders_of(record, view);
+      if (holders < kReplicas) reply.set_more(true);
+      if (holders > 0) continue;
+    }
     if (!is_intact(record)) {
+      reply.set_more(true);
       reply.add_wanted(record.key());
       break;
     }

@@ -133,6 +133,18 @@ TEST_F(Witnesses, AThirdReplicaThatIsFullOrHasJustGoneSilentIsAwayToo) {
   }
 }
 
+TEST_F(Witnesses, SoIsOneThatHasRoomForOutcomesButNotForChunks) {
+  world.store.disk(2).room = SimDisk::Room::kNearlyFull;
+  const Toy toy{.text = "input", .output_bytes = 100'000, .input = toy_bytes("in", 100'000)};
+  const Hash job = save(toy);
+  world.network.run_for(5s);
+  lose_both_disks();
+  EXPECT_TRUE(world.result(job) == toy.output());
+  world.store.disk(2).room = SimDisk::Room::kPlenty;
+  world.network.run_for(5s);
+  EXPECT_TRUE(fs::is_empty(folder / "0"));
+}
+
 TEST_F(Witnesses, ANodeWithoutADiskHasALargeOneMadeAgain) {
   replace_file(folder / "0", "no folder");
   send_third_away();
