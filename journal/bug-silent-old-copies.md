@@ -16,3 +16,8 @@ The position in a replica's log would not do for the era, since a deletion lower
 **Cost.** Each replica writes its note up to six times after a change, and so about six times a second while the store is busy. Restoring all three from backups of different times raises the warning.
 
 **Tests.** `OldCopies.*` and `LossAlarm.AReplicaThatHasNotHeard*`. `Limits.ALossThatNothingHasSeenIsTold` is expected to fail.
+
+## A new replica that was stopped at once
+
+`test_the_loss_of_both_copies_*[emptied]` failed once on a crowded machine, with no warning given. A new replica logged `merged from both peers` before its note said so. Stopped at that line, it kept the note of an empty folder,
+so with two emptied ones it looked like a new cluster. Holding its writes back repeats that. The line now waits for the note (`test_a_new_replica_logs_its_merge_*`), which takes up to 250 ms more.

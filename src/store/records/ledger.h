@@ -128,6 +128,8 @@ class Ledger {
   void begin_life();
   // It holds all that both peers do.
   void on_merged();
+  // Whether the note that says so is still on its way to the disk.
+  [[nodiscard]] bool is_noting_merge() const { return merge_noted_ && !merge_noted_->ready(); }
 
  private:
   // In ledger.cc.
@@ -170,6 +172,7 @@ class Ledger {
   State state_ = State::kClosed;
   bool is_named_ = false;  // Its records are known to be this cluster's, and each write sees to the note.
   DiskNote note_;
+  std::optional<Future<Disk::Result>> merge_noted_;
   uint64_t life_ = 0;
   uint64_t opening_ = 0;  // Changes whenever it closes.
   Catalog catalog_;

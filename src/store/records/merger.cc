@@ -135,7 +135,8 @@ void Merger::note_pull(size_t replica, bool complete) {
     serving_life_ = life;
     spdlog::info("serving");
   }
-  if (merged() && std::exchange(announced_life_, life) != life) spdlog::info("merged from both peers");
+  if (merged() && !ledger_.is_noting_merge() && std::exchange(announced_life_, life) != life)
+    spdlog::info("merged from both peers");
 }
 
 bool Merger::frees_room(const std::string& key) {
