@@ -450,7 +450,7 @@ Task<std::optional<JobRecord>> JobService::remove(const net::Identity& identity,
   const Record grave = make_record(key_of(Kind::kTombstone, id), 0, remains.SerializeAsString());
   co_await quorum_.write(grave);
   co_await finish_removal(grave, seen);
-  co_return *seen.job;
+  co_return seen.job;
 }
 
 // Only once the job's tombstone is at a majority: of two records in one write, either may be stored alone.

@@ -52,12 +52,17 @@ Task<bool> take_back_lost_result(Quorum& quorum, Hash id, const JobView& seen) {
   const Outcome& outcome = seen.outcome.value();
   if (!co_await has_lost_chunks(quorum, outcome.result())) co_return false;
   if (co_await has_lost_chunks(quorum, job.input())) co_return false;
-  std::vector<std::string> parts;
-  if (job.program().empty()) parts.push_back(key_of(Kind::kProgram, Hash::from_bytes(job.input().folder())));
-  for (const DataVersion& data : job.data())
-    parts.push_back(key_of(Kind::kChunk, Hash::from_bytes(data.folder()), data.hash()));
-  for (const std::string& part : parts) {
-    if (!co_await quorum.fetch(part)) co_return false;
+  if (job.program().empty()) {
+    if (!co_await quorum.fetch(key_of(Kind::kProgram, Hash::from_bytes(job.input().folder()))))
+      co_return false;
+  }
+  for (const DataVersion& data : job.data()) {
+    const std::optional<Record> listed =
+        co_await quorum.fetch(key_of(Kind::kChunk, Hash::from_bytes(data.folder()), data.hash()));
+    if (!listed) co_return false;
+    auto manifest = decode<Manifest>(listed->value());
+    manifest.set_folder(data.folder());
+    if (co_await has_lost_chunks(quorum, manifest)) co_return false;
   }
   if (co_await has_tombstone(quorum, id)) co_return false;
 

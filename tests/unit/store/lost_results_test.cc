@@ -47,6 +47,23 @@ TEST(LostResults, ItOutlastsRestartsAndAnOldDiskAndCanBeCancelled) {
   EXPECT_EQ(world.count(Kind::kOutcome), 0);
 }
 
+TEST(LostResults, OneIsTakenBackOnlyOnceItsStoredDataIsWhole) {
+  DataWorld world(1, 1);
+  const std::string table = toy_bytes("table", kChunkBytes);
+  const Hash folder = Hash::from_bytes(world.put("t", table).folder());
+  Submission submission = Toy{.output_bytes = kChunkBytes, .run_ms = 500}.submission();
+  submission.data["t"] = 0;
+  const Hash job = world.run(world.admin(), world.admin().session->submit(submission, ""));
+  world.wait(job);
+  world.restart_all([&](size_t replica) {
+    world.store.disk(replica).table().erase(key_of(Kind::kChunk, job));
+    world.store.disk(replica).table().erase(key_of(Kind::kChunk, folder, Hash::of(table).view()));
+  });
+  EXPECT_EQ(world.status(job).state(), SAVED);
+  world.put("t", table);
+  EXPECT_FALSE(is_finished(world.status(job).state()));
+}
+
 TEST(LostResults, NoneIsTakenBackWhileAReplicaThatIsAwayMayHaveItsChunks) {
   DataWorld world(1, 1);
   const Toy toy{.output_bytes = kChunkBytes};
