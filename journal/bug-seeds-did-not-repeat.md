@@ -11,6 +11,7 @@ Equal objects that are parts of shared entries have one name, and the order of a
 - the baler walked chunks in the order in which tables showed them;
 - the cache of keys went by whole addresses.
 
-Four runs then had the same trace, to each collection and packet. No answer depended on any of this.
+72 runs then had the same trace, to each collection and packet. The new test still failed once in 24 runs: the timer of the `eval` that checks an answer can fire after its last slice,
+and the next simulation in that process got the interrupt. A new machine now clears it. No answer depended on any of this.
 
 **Test.** `Spilling.ASimulatedRunRepeats`.

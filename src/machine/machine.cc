@@ -29,8 +29,10 @@ Machine::Machine(Options options, Host& host)
       host_(host),
       heap_(options_.heap),
       constants_(abi::kMaxConstants * sizeof(Value), 4096) {
-  for (size_t index = 0; index < options_.heap.evaluators; ++index)
+  for (size_t index = 0; index < options_.heap.evaluators; ++index) {
+    registers(index).is_interrupted = false;  // It was meant for an earlier machine of this process.
     evaluators_.push_back(std::make_unique<Evaluator>(*this, registers(index)));
+  }
   heap_.add_roots(this);
   bales_ = std::make_unique<Bales>(*this, options_.disk);
   tables_.set_peek(std::bind_front(&Bales::peek, bales_.get()));

@@ -198,7 +198,8 @@ TEST_F(Spilling, ASimulatedRunRepeats) {
                       counter("spilled_bytes"));
   };
   const auto first = run();
-  for (int again = 0; again < 2; ++again) EXPECT_EQ(run(), first);
+  machine::Machine::interrupt();  // As the timer of `eval` may, after its last slice.
+  EXPECT_EQ(run(), first);
 }
 
 TEST_F(Spilling, PeersStandInForADiskThatFills) {
