@@ -179,7 +179,7 @@ class Reader {
 CabalLibrary read_cabal_file(const fs::path& file) {
   const std::string text = read_file(file, kMaxBytes);
   if (text.size() > kMaxBytes) throw Error("{}: cannot read a file of over 1 MiB", file.string());
-  const SourceFile source(file.string(), text, SourceFile::Origin::User);
+  const SourceFile source = cabal_source(file.string(), text);
   const std::vector<CabalItem> items = read_cabal_items(source);
   return Reader(file.has_parent_path() ? file.parent_path() : ".", select_fields(items, source)).read();
 }

@@ -1,6 +1,7 @@
 #include "syntax/cabal_layout.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <optional>
@@ -136,6 +137,11 @@ std::vector<CabalItem> read_cabal_items(const SourceFile& file) {
   std::vector<CabalItem> items = Layout(file, Layout::Widths::AsSeen).read();
   require_same(items, Layout(file, Layout::Widths::AsCabal).read());
   return items;
+}
+
+SourceFile cabal_source(std::string name, const std::string& text) {
+  return {std::move(name), absl::StrReplaceAll(text, {{"\r\n", "\n"}, {"\r", "\n"}}),
+          SourceFile::Origin::User};
 }
 
 }  // namespace lazuli::syntax

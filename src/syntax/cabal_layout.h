@@ -16,6 +16,9 @@ struct CabalItem {
   std::vector<CabalItem> inside;
 };
 
+// For Cabal, unlike GHC, a lone CR always ends a line.
+SourceFile cabal_source(std::string name, const std::string& text);
+
 // Throws Error, with the position.
 std::vector<CabalItem> read_cabal_items(const SourceFile& file);
 

@@ -1,5 +1,7 @@
 #include "syntax/cabal_project.h"
 
+#include <set>
+
 #include "base/file.h"
 #include "syntax/cabal_layout.h"
 #include "syntax/ghc_options.h"
@@ -7,6 +9,8 @@
 
 namespace lazuli::syntax {
 namespace {
+
+namespace fs = std::filesystem;
 
 bool changes_code(const CabalItem& field, const std::string& package) {
   const auto words = [&](WordRule rule) { return split_words(field.text, rule, field.position); };
@@ -33,13 +37,25 @@ void check(const std::vector<CabalItem>& items, const std::string& package) {
   }
 }
 
+// The nearest with a cabal.project, from this folder upwards, or else the folder itself.
+fs::path project_folder(const fs::path& folder) {
+  for (fs::path above = folder; above.has_relative_path(); above = above.parent_path()) {
+    if (exists(above / "cabal.project")) return above;
+  }
+  return folder;
+}
+
 }  // namespace
 
-void refuse_project_settings(const std::filesystem::path& folder, const std::string& package) {
-  for (const char* name : {"cabal.project", "cabal.project.local", "cabal.project.freeze"}) {
-    if (!exists(folder / name)) continue;
-    const SourceFile file(folder / name, read_file(folder / name, kMaxFileBytes), SourceFile::Origin::User);
-    check(read_cabal_items(file), package);
+void refuse_project_settings(const fs::path& folder, const std::string& package) {
+  // A link to a package may stand in one project, and lead into another.
+  for (const fs::path& project :
+       std::set{project_folder(absolute(folder).lexically_normal()), project_folder(canonical(folder))}) {
+    for (const char* name : {"cabal.project", "cabal.project.local", "cabal.project.freeze"}) {
+      if (!exists(project / name)) continue;
+      const SourceFile file = cabal_source(project / name, read_file(project / name, kMaxFileBytes));
+      check(read_cabal_items(file), package);
+    }
   }
 }
 

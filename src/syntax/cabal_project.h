@@ -1,4 +1,4 @@
-// The project files beside a Cabal file, which are not obeyed. Thread-safe.
+// The project files beside or above a Cabal file, which are not obeyed. Thread-safe.
 #pragma once
 
 #include <filesystem>

@@ -35,6 +35,12 @@ void refuse_exposed_modules(const CabalItem& item) {
   std::ranges::for_each(item.inside, refuse_exposed_modules);
 }
 
+// Tests and benchmarks are built only on request.
+bool is_built_with_library(const CabalItem& item) {
+  return !item.is_field && (item.name == "executable" || item.name == "foreign-library" ||
+                            (item.name == "library" && !item.text.empty()));
+}
+
 class Selector {
  public:
   CabalSections select(const std::vector<CabalItem>& items, const SourceFile& file) && {
@@ -47,10 +53,9 @@ class Selector {
     }
     for (; item != items.end(); ++item) add_top_level(*item);
     if (library_ == nullptr) throw Error("{}: there is no section `library`", file.name());
-    // As Cabal does, it tries the last flag's other value first. If nothing helps, all are back at their
-    // defaults.
-    while (!gather() && next_flags()) continue;
-    gather();
+    if (!choose_flags(true)) choose_flags(false);
+    gather(*library_, false);
+    out_.library = std::move(fields_);
     return std::move(out_);
   }
 
@@ -63,6 +68,7 @@ class Selector {
   };
 
   void add_top_level(const CabalItem& item) {
+    if (is_built_with_library(item)) other_components_.push_back(&item);
     if (item.is_field) {
       if (std::ranges::count(kLibraryFields, item.name) > 0)
         fail(item.position, "this field is in no section: indent it");
@@ -93,12 +99,27 @@ class Selector {
                        [](const auto& entry) { return entry.second->is_turned = !entry.second->is_turned; });
   }
 
-  // Returns whether the bounds that the flags could change are met.
-  bool gather() {
-    out_.library.clear();
-    add_fields(*library_, false, 0);
+  // As Cabal does, it tries the last flag's other value first. If nothing helps, all are back at their
+  // defaults. A flag can lift even the fixed bounds of another component, by keeping it from being built.
+  bool choose_flags(bool counts_fixed_bounds) {
+    const auto is_content = [&](const CabalItem* component) {
+      return gather(*component, counts_fixed_bounds) ||
+             std::ranges::any_of(named(fields_, "buildable"),
+                                 [](const CabalItem* field) { return !truth_of(*field); });
+    };
+    while (!gather(*library_, false) || !std::ranges::all_of(other_components_, is_content)) {
+      if (!next_flags()) return false;
+    }
+    return true;
+  }
+
+  // Returns whether its bounds are met. Fixed ones are those under no flag.
+  bool gather(const CabalItem& component, bool counts_fixed_bounds) {
+    fields_.clear();
+    visited_bytes_ += sizeof component;
     is_met_ = true;
-    add_branches(*library_, false, 0);
+    add_fields(component, counts_fixed_bounds, 0);
+    add_branches(component, counts_fixed_bounds, 0);
     return is_met_;
   }
 
@@ -119,8 +140,8 @@ class Selector {
         continue;
       }
       if (!is_at_top) fail(item.position, "an `import` must come first in its section");
-      require_format(item,
-                     section.name == "library" || section.name == "common" ? Version{2, 2} : Version{3, 0});
+      const bool is_branch = section.name == "if" || section.name == "elif" || section.name == "else";
+      require_format(item, is_branch ? Version{3, 0} : Version{2, 2});
       for (const std::string& name : split_words(item.text, WordRule::SpacesAndCommas, item.position)) {
         const auto found = common_.find(name);
         if (found == common_.end() || found->second->position.offset >= section.position.offset)
@@ -133,41 +154,41 @@ class Selector {
 
   // A section's own fields come before all that are under its conditions, wherever they stand. What it
   // imports comes first among both.
-  void add_fields(const CabalItem& section, bool is_under_flag, size_t depth) {
-    for (const CabalItem* common : imports_of(section, depth)) add_fields(*common, is_under_flag, depth + 1);
+  void add_fields(const CabalItem& section, bool counts_bounds, size_t depth) {
+    for (const CabalItem* common : imports_of(section, depth)) add_fields(*common, counts_bounds, depth + 1);
     for (const CabalItem& item : section.inside) {
       if (!item.is_field) continue;
-      out_.library.push_back(&item);
-      if (is_under_flag && item.name == "build-depends")
+      fields_.push_back(&item);
+      if (counts_bounds && item.name == "build-depends")
         is_met_ = std::ranges::all_of(dependencies_of(item), &NeededPackage::is_met) && is_met_;
     }
   }
 
-  void add_branches(const CabalItem& section, bool is_under_flag, size_t depth) {
+  void add_branches(const CabalItem& section, bool counts_bounds, size_t depth) {
     for (const CabalItem* common : imports_of(section, depth))
-      add_branches(*common, is_under_flag, depth + 1);
+      add_branches(*common, counts_bounds, depth + 1);
     bool follows_if = false;
     bool was_taken = false;
-    bool has_flag = false;
+    bool counts_inside = false;
     for (const CabalItem& item : section.inside) {
       const bool may_continue = std::exchange(follows_if, !item.is_field && item.name != "else");
       if (item.is_field) continue;
       if (item.name == "if") {
         was_taken = false;
-        has_flag = is_under_flag;
+        counts_inside = counts_bounds;
       } else if (!may_continue || (item.name != "elif" && (item.name != "else" || !item.text.empty()))) {
         fail(item.position,
              "this is neither a field nor part of an `if`: check its colon and its indentation");
       }
       if (item.name == "elif") require_format(item, {2, 2});
       const auto flag = [&](const std::string& name) {
-        has_flag = true;
+        counts_inside = true;
         return value_of(name, item.position);
       };
       if (was_taken || (item.name != "else" && !condition_holds(item, flag))) continue;
       was_taken = true;
-      add_fields(item, has_flag, depth + 1);
-      add_branches(item, has_flag, depth + 1);
+      add_fields(item, counts_inside, depth + 1);
+      add_branches(item, counts_inside, depth + 1);
     }
   }
 
@@ -182,6 +203,8 @@ class Selector {
   CabalSections out_;
   Version format_;
   const CabalItem* library_ = nullptr;
+  std::vector<const CabalItem*> other_components_;
+  CabalFields fields_;  // Of the component that was gathered last.
   std::map<std::string, const CabalItem*> common_;
   std::map<std::string, Flag> flags_;
   std::map<size_t, Flag*>

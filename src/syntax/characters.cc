@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <utf8proc.h>
 
+#include <algorithm>
 #include <array>
 
 namespace lazuli::syntax {
@@ -68,6 +69,12 @@ CharClass classify(char32_t code) {
 std::string_view without_leading_space(std::string_view text) {
   while (classify(decode_utf8(text).code) == CharClass::Space) text.remove_prefix(decode_utf8(text).size);
   return text;
+}
+
+std::string with_line_feeds(std::string_view text) {
+  std::string result(text);
+  if (text.find('\n') == std::string_view::npos) std::ranges::replace(result, '\r', '\n');
+  return result;
 }
 
 }  // namespace lazuli::syntax

@@ -32,4 +32,7 @@ inline bool continues_name(CharClass kind) { return kind <= CharClass::Trailing;
 std::string_view without_leading_space(std::string_view text);
 inline bool is_control(char32_t code) { return code < 0x20 || (code >= 0x7f && code < 0xa0); }
 
+// A lone CR ends a line only in a text that has no LF. Elsewhere it is white space, as in GHC.
+std::string with_line_feeds(std::string_view text);
+
 }  // namespace lazuli::syntax

@@ -44,7 +44,8 @@ constexpr auto kHarmlessWithValue = std::to_array<std::string_view>(
     {"-opta",      "-optc",    "-optcxx", "-optl",  "-optlc",  "-optlm", "-optlo",
      "-pgma",      "-pgmc",    "-pgml",   "-pgmlc", "-pgmlm",  "-pgmlo", "-with-rtsopts",
      "-framework", "-dumpdir", "-hidir",  "-odir",  "-tmpdir", "-trust"});
-constexpr auto kHarmful = std::to_array<std::string_view>({"-fplugin", "-fno-glasgow-exts"});
+constexpr auto kHarmful =
+    std::to_array<std::string_view>({"-fplugin", "-fno-glasgow-exts", "-fignore-asserts"});
 
 bool is_harmless(std::string_view option) {
   const auto begins_it = [&](std::string_view start) { return option.starts_with(start); };
@@ -104,7 +105,7 @@ void GhcOptions::add(const std::vector<std::string>& options, Position position)
       ++i;
     } else if (option == "+RTS") {
       while (i < options.size() && options[i] != "-RTS") ++i;
-    } else if (!is_harmless(option)) {
+    } else if (is_checked && !is_harmless(option)) {
       unsupported(position, fmt::format("GHC's option `{}`", option));
     }
   }
@@ -115,8 +116,8 @@ void GhcOptions::add_for_preprocessor(const std::string& option, Position positi
     macros.push_back(option);
   } else if (option.size() > 2 && option.starts_with("-I") && option != "-I-") {
     include_folders.push_back(option.substr(2));
-  } else if (option != "-traditional" && option != "-w" && option != "-Wall" && option != "-Wundef" &&
-             !option.starts_with("-Wno-")) {
+  } else if (is_checked && option != "-traditional" && option != "-w" && option != "-Wall" &&
+             option != "-Wundef" && !option.starts_with("-Wno-")) {
     unsupported(position, fmt::format("the preprocessor's option `{}`", option));
   }
 }

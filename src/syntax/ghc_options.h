@@ -24,6 +24,7 @@ struct GhcOptions {
   std::vector<std::string> extensions;
   std::vector<std::string> macros;  // Each begins with -D or -U.
   std::vector<std::string> include_folders;
+  bool is_checked = true;  // If not, what would be refused is passed over.
 
   void add(const std::vector<std::string>& options, Position position);
   void add_for_preprocessor(const std::string& option, Position position);

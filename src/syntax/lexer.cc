@@ -270,14 +270,24 @@ class Lexer {
       return;
     }
     const uint32_t comment_end = end_of_comment(offset_);
-    if (out_.tokens.empty() && word == "LANGUAGE") enable_extensions(end, comment_end, "");
+    if (out_.tokens.empty() && word == "LANGUAGE") enable_extensions(end, comment_end);
     const std::string_view body = slice(end, comment_end).substr(0, slice(end, comment_end).rfind("#-}"));
     if (out_.tokens.empty() && (word == "OPTIONS_GHC" || word == "OPTIONS")) {
-      if (header_) header_->options.emplace_back(here(), body);
-      enable_extensions(end, comment_end, "-X");
+      if (header_) {
+        header_->options.emplace_back(here(), body);
+      } else {
+        obey_options(body);
+      }
     }
     if (out_.tokens.empty() && word == "LAZULI_HIDDEN") hide_modules(body);
     skip_comment();
+  }
+
+  // They were checked when the file was read, by the rules of the release that read it.
+  void obey_options(std::string_view text) {
+    GhcOptions options{.is_checked = false};
+    options.add(split_words(text, WordRule::SpacesOutsideQuotes, here()), here());
+    for (const std::string& name : options.extensions) out_.extensions.enable(name, here());
   }
 
   void hide_modules(std::string_view names) {
@@ -288,23 +298,22 @@ class Lexer {
     }
   }
 
-  // Enables each extension that is named in this range directly after `prefix`, and not in a comment.
-  void enable_extensions(uint32_t offset, uint32_t end, std::string_view prefix) {
+  // Enables each extension that is named in this range, and not in a comment.
+  void enable_extensions(uint32_t offset, uint32_t end) {
     while (offset < end) {
-      const uint32_t begin = offset + prefix.size();
-      if (prefix.empty() && text_.substr(offset).starts_with("--")) {
+      const uint32_t begin = offset;
+      if (text_.substr(offset).starts_with("--")) {
         offset = std::min<size_t>(text_.find('\n', offset), end);
       } else if (text_.substr(offset).starts_with("{-")) {
         offset = end_of_comment(offset);
-      } else if (text_.substr(offset).starts_with(prefix) && class_at(begin) == CharClass::Large) {
+      } else if (class_at(begin) == CharClass::Large) {
         offset = end_of_name(begin);
         const std::string name(slice(begin, offset));
-        if (!header_) {
+        if (header_) {
+          header_->options.emplace_back(here(), "-X" + name);
+        } else {
           out_.extensions.enable(name, {&file_, begin});
-          continue;
         }
-        header_->named_extensions.insert(name);
-        if (prefix.empty()) header_->options.emplace_back(here(), "-X" + name);
       } else {
         offset = std::max(offset + 1, end_of_name(offset));
       }

@@ -10,7 +10,6 @@
 
 #include <cstdint>
 #include <map>
-#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -65,7 +64,6 @@ struct Tokens {
 // What the pragmas before a file's first token or directive say. Nothing of it has been checked.
 struct Header {
   std::vector<std::pair<Position, std::string>> options;  // LANGUAGE A is given as -XA.
-  std::set<std::string> named_extensions;
 };
 
 Tokens lex(const SourceFile& file, Names& names);

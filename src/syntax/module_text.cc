@@ -33,7 +33,7 @@ std::string as_code(const std::string& file_name, const std::string& code) {
 std::string with_pragma(const std::string& file_name, std::string_view pragma, std::string_view text) {
   return as_code(file_name,
                  fmt::format("{{-# {} #-}}\n{}", pragma, line_marker(is_literate(file_name) ? 0 : 1)))
-      .append(without_byte_order_mark(text));
+      .append(with_line_feeds(without_byte_order_mark(text)));
 }
 
 bool has_options(const std::string& text) {
@@ -91,13 +91,9 @@ std::string self_contained(const fs::path& path, std::string text, const Lookup&
     Extensions().require(Extension::CPP, {&file, static_cast<uint32_t>(offset)});
   }
 
-  // As GHC does, this reads the pragmas again. The compiler sees only the extensions that they name.
-  const Header header = read_header(result);
-  std::vector<std::string> extensions = lookup.extensions;
-  for (const std::string& extension : options_for(header, {}).extensions) {
-    if (!header.named_extensions.contains(extension)) extensions.push_back(extension);
-  }
-  return with_extensions(extensions);
+  // As GHC does, this reads the pragmas again. The lexer obeys them, but refuses none.
+  options_for(read_header(result), {});
+  return with_extensions(lookup.extensions);
 }
 
 std::string file_contents(const std::string& text) {

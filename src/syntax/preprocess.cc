@@ -162,6 +162,10 @@ std::string preprocess(const SourceFile& file, const Preprocessing& settings) {
                                  "-Werror=date-time",
                                  "-fdiagnostics-plain-output",
                                  "-fno-show-column"};
+  // It reads standard input, which has no name.
+  words.push_back(fmt::format(
+      "-D__BASE_FILE__=\"{}\"",
+      absl::StrReplaceAll(std::string(file.base_name()), {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}})));
   std::ranges::copy(settings.macros, std::back_inserter(words));
   std::ranges::move(predefined_macros(settings.packages), std::back_inserter(words));
   for (const fs::path& path : settings.searched) words.push_back("-I" + real_path(path).string());

@@ -60,6 +60,24 @@ bool is_directive(std::string_view line) {
              kNames, std::string_view(line.begin(), std::ranges::find_if_not(line, absl::ascii_isalpha))) > 0;
 }
 
+bool is_only(std::string_view line, absl::string_view word) {
+  return absl::StripAsciiWhitespace({line.data(), line.size()}) == word;
+}
+
+// GHC expands these tabs even in strings. It counts bytes, from the start of the line or from a form feed.
+void append_bird_track(std::string& code, std::string_view line) {
+  size_t start = code.size();
+  code += ' ';
+  for (const char byte : line.substr(1)) {
+    if (byte == '\t') {
+      code.append(kTabWidth - ((code.size() - start) % kTabWidth), ' ');
+    } else {
+      code += byte;
+    }
+    if (byte == '\f') start = code.size();
+  }
+}
+
 }  // namespace
 
 bool is_literate(const std::string& file_name) { return absl::EndsWithIgnoreCase(file_name, ".lhs"); }
@@ -70,7 +88,7 @@ SourceFile::SourceFile(std::string name, std::string_view text, Origin origin, D
     fail({this, 0}, "the file has {} bytes, and the limit is {}", text.size(), kMaxFileBytes);
   }
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
-  text_ = absl::StrReplaceAll({text.data(), text.size()}, {{"\r\n", "\n"}, {"\r", "\n"}});
+  text_ = absl::StrReplaceAll(with_line_feeds(text), {{"\r\n", "\n"}});
   if (text_.find('\0') < 4 && !text_.starts_with("--") && !text_.starts_with("{-"))
     refuse_encoding({this, 0});
   if (is_literate(name_)) remove_commentary(directives);
@@ -105,13 +123,13 @@ void SourceFile::remove_commentary(Directives directives) {
     if (in_block) {
       in_block = !line.starts_with("\\end{code}");
       if (in_block) code += line;
-    } else if (line.substr(std::min(line.find_first_not_of(" \t"), line.size()))
-                   .starts_with("\\begin{code}")) {
+    } else if (is_only(line, "\\begin{code}")) {
       in_block = true;
       block_offset = offset;
     } else if (line.starts_with('>')) {
-      code += ' ';
-      code += line.substr(1);
+      append_bird_track(code, line);
+    } else if (is_only(line, "\\end{code}")) {
+      fail({this, offset}, "this \\end{{code}} has no \\begin{{code}} on a line of its own");
     } else if (directives == Directives::Kept && is_directive(line)) {
       code += line;
     }

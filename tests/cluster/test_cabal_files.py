@@ -25,6 +25,10 @@ def choosing(condition, flags=""):
     return f"{flags}{LIBRARY}  if {condition}\n{branches}", FOLDERS
 
 
+def with_component(condition, fields="  if flag(new)\n    build-depends: base >= 4.16\n"):
+    return choosing(condition, f"flag new\nexecutable tool\n  main-is: tool.hs\n{fields}")
+
+
 def defining(field, condition):
     return f"{LIBRARY}  {field}\n", {"@.hs": TESTING % condition}
 
@@ -42,6 +46,12 @@ BUILT = {
     "a flag that the bounds turn": (
         "flag old\n" + LIBRARY + "  if flag(old)\n    build-depends: base < 4\n    hs-source-dirs: wrong\n"
         "  else\n    hs-source-dirs: right\n", FOLDERS),
+    "a flag that an executable turns": with_component("!flag(new)"),
+    "a flag that leaves an executable out": with_component(
+        "!flag(new)", "  build-depends: base >= 4.16\n  if !flag(new)\n    buildable: False\n"),
+    "an executable that is not built": with_component(
+        "flag(new)", "  buildable: False\n  if flag(new)\n    build-depends: base >= 4.16\n"),
+    "a lone CR": (LIBRARY + "  -- c\r  hs-source-dirs: right\n", FOLDERS),
     "headers": (
         LIBRARY + "  hs-source-dirs: a, wrong\n  include-dirs: i\n", HEADERS | {"a/@.hs": INCLUDING % '"c.h"'}),
     "headers in brackets": (
@@ -112,6 +122,16 @@ def test_so_is_a_project_that_changes_the_code(cluster, program, text):
     cluster.ok("push", folder)
     program(text, "p/cabal.project.local")
     assert "cabal.project.local:2:" in cluster.fails(1, "push", folder)
+
+
+@pytest.mark.parametrize("name", ["cabal.project", "cabal.project.local"])
+def test_the_nearest_project_above_the_package_counts(cluster, program, name):
+    folder, _ = write(program, HEAD + LIBRARY, {"@.hs": giving("top")})
+    program("packages: p\n", "cabal.project")
+    program("packages: p\npackage p\n  flags: +fast\n", name)
+    assert f"{name}:3:" in cluster.fails(1, "push", folder)
+    program("packages: .\n", "p/cabal.project")
+    cluster.ok("push", folder)
 
 
 def test_a_package_for_hpack_is_not_taken_for_a_plain_folder(cluster, program):
