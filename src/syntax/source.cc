@@ -60,6 +60,13 @@ bool is_directive(std::string_view line) {
              kNames, std::string_view(line.begin(), std::ranges::find_if_not(line, absl::ascii_isalpha))) > 0;
 }
 
+std::vector<uint32_t> line_ends_of(std::string_view text) {
+  std::vector<uint32_t> ends;
+  for (size_t end = text.find('\n'); end != std::string_view::npos; end = text.find('\n', end + 1))
+    ends.push_back(end);
+  return ends;
+}
+
 bool is_only(std::string_view line, absl::string_view word) {
   return absl::StripAsciiWhitespace({line.data(), line.size()}) == word;
 }
@@ -91,9 +98,11 @@ SourceFile::SourceFile(std::string name, std::string_view text, Origin origin, D
   text_ = absl::StrReplaceAll(with_line_feeds(text), {{"\r\n", "\n"}});
   if (text_.find('\0') < 4 && !text_.starts_with("--") && !text_.starts_with("{-"))
     refuse_encoding({this, 0});
-  if (is_literate(name_)) remove_commentary(directives);
-  for (size_t end = text_.find('\n'); end != std::string::npos; end = text_.find('\n', end + 1))
-    line_ends_.push_back(end);
+  if (is_literate(name_)) {
+    line_ends_ = line_ends_of(text_);  // For its errors.
+    remove_commentary(directives);
+  }
+  line_ends_ = line_ends_of(text_);
   for (size_t at = text_.find(kMarkerStart); at != std::string::npos; at = text_.find(kMarkerStart, at + 1)) {
     const size_t number = std::strtoul(text_.c_str() + at + kMarkerStart.size(), nullptr, 10);
     if (const std::string marker = line_marker(number); text_.compare(at, marker.size(), marker) == 0)
