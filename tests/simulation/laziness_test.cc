@@ -39,14 +39,16 @@ TEST(Laziness, SoItDoesAfterARestore) {
 
 // Short runs end while a tree is being made, inside the thunk that picks it.
 TEST(Laziness, AThunkThatOnlyFindsATreeIsNotItsRecipe) {
-  for (const char* steps : {"3", "6", "12"}) {
+  for (const auto& [steps, depth] :
+       {std::pair{"3", "0"}, {"6", "0"}, {"12", "0"}, {"3", "1"}, {"6", "1"}, {"12", "1"}}) {
     const Program program =
-        Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/picks/Main.hs", {"64", steps});
+        Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/picks/Main.hs", {"64", steps, depth});
     for (const uint32_t run : {23, 50, 101}) {
       Cluster cluster(1, {.nodes = 4, .settings = {.safe_points_per_run = run}, .slice = 100us}, program);
       cluster.submit({});
       ASSERT_TRUE(cluster.run_until_answered(cluster.network().now() + 1h));
-      EXPECT_EQ(cluster.answer(), program.evaluate()) << steps << " steps, in runs of " << run;
+      EXPECT_EQ(cluster.answer(), program.evaluate())
+          << steps << " steps, in runs of " << run << ", at depth " << depth;
     }
   }
 }

@@ -95,7 +95,7 @@ bool Sampler::begin_run(machine::TaskId task, const uint64_t* hp) {
   if (goes_on || (watch.unfinished && ++watch.unfinished->runs_missed > kMostRunsMissed))
     watch.unfinished.reset();
   watch.frames.back().maker = 1;
-  watch.frames.back().first_object = watch.frames.back().surely_own_from = hp;
+  watch.frames.back().first_object = hp;
   if (goes_on) watch.frames.back().began = watch.worked - watch.frames.back().began;
   if (const Value recipe = watch.unfinished_recipe; goes_on && !recipe.is_immediate())
     watch.frames.back().recipe = note_recipe(watch, recipe, recipe.header());
@@ -156,12 +156,13 @@ uint32_t Sampler::maker_of(Watch& watch, Value object, const uint64_t* hp) {
   return maker;
 }
 
-// Whether the innermost thunk has, beyond doubt. One that is followed from an earlier run is charged for the
-// thunks that were under way inside it. Those end with an update, or have been merged into it.
-bool Sampler::has_made(Watch& watch, Value object, const uint64_t* hp) {
-  const Frame& frame = watch.frames.back();
-  return maker_of(watch, object, hp) == frame.maker && !machine::is_joint(frame.thunk) &&
-         object.object() >= frame.surely_own_from;
+// A thunk that is followed from an earlier run seems to make what those under way inside it do. So when one
+// of them ends, all that has been made so far, and all that comes of it, belongs to nobody.
+void Sampler::disown(Watch& watch) {
+  Frame& frame = watch.frames.back();
+  const Maker maker = std::exchange(watch.makers[frame.maker], {0, kEnded});
+  frame.maker = watch.makers.size();
+  watch.makers.push_back(maker);
 }
 
 void Sampler::on_entry(Value thunk, Header header, const uint64_t* hp) {
@@ -175,7 +176,6 @@ void Sampler::on_entry(Value thunk, Header header, const uint64_t* hp) {
                           .code = code_.of(header).number,
                           .maker = static_cast<uint32_t>(watch.makers.size() - 1),
                           .first_object = hp,
-                          .surely_own_from = hp,
                           .began = watch.worked});
   // What has grown in this run needs no recipe of its own.
   if (watch.offers_recipes && header.kind() == Kind::Thunk &&
@@ -221,11 +221,11 @@ void Sampler::on_update(Value thunk, Value result, const uint64_t* hp) {
     if (runs < kRunsLookedInto || runs % kRunsLookedInto == 0) note_leaves(watch, result, hp);
     const Frame& frame = watch.frames.back();
     if (frame.recipe != kNoRecipe && frame.cost <= 2 * costs_.cheap() && !frame.has_sparked &&
-        !is_leaf(result) && has_made(watch, result, hp))
+        !is_leaf(result) && !machine::is_joint(thunk) && maker_of(watch, result, hp) == frame.maker)
       watch.offers.emplace_back(frame.recipe, result);
     end_frame(watch, true);
-  } else {
-    watch.frames.back().surely_own_from = hp;
+  } else if (watch.frames.back().recipe != kNoRecipe) {
+    disown(watch);
   }
   end_event(watch, hp);
 }

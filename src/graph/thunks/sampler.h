@@ -57,8 +57,7 @@ class Sampler : private machine::Sampler, private heap::Roots {
     CodeNumber code = 0;
     uint32_t maker = 0;
     const uint64_t* first_object = nullptr;
-    const uint64_t* surely_own_from = nullptr;  // After any inner thunk that has no Frame.
-    Duration began{};                           // On the clock of Watch::worked. Between runs, how long ago.
+    Duration began{};  // On the clock of Watch::worked. Between runs, how long ago.
     Duration cost{};
     size_t recipe = kNoRecipe;  // Where in Watch::recipe_words.
     bool has_sparked = false;
@@ -113,7 +112,7 @@ class Sampler : private machine::Sampler, private heap::Roots {
   void begin_event(Watch& watch);
   void end_event(Watch& watch, const uint64_t* hp);
   static uint32_t maker_of(Watch& watch, Value object, const uint64_t* hp);
-  static bool has_made(Watch& watch, Value object, const uint64_t* hp);
+  static void disown(Watch& watch);
   void end_frame(Watch& watch, bool has_ended);
   static bool can_be_told(Watch& watch, Value value, const uint64_t* hp, int64_t& made_left,
                           int64_t& found_left);
