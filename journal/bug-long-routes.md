@@ -26,3 +26,5 @@ A tester, a model, found two faults in the first version.
 **Cost.** Streams of such cells keep up to 1/32 of the limit in links, beside the 200 kB that each could keep before.
 
 **Tests.** `LongRoutes.*` in `tests/unit/graph/long_routes_test.cc`, and `tests/cluster/test_deaths_of_borrowers.py`.
+
+**A bug of the bound** (recipes-2, found by its tester, a model). Each cell of a run at a stretch's end counted as a whole stretch, so a route of 240 kB was dropped. They now count by the link that they share (`LongRoutes.TheCellsOfOneRunCountTheirRouteOnce`).

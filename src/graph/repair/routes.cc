@@ -61,7 +61,9 @@ bool Routes::may_grow(Value route) {
   if (order_of(route) <= last_dropped_birth_) return false;
   if (links_in(route) % kStretchLinks == 0) {
     const std::scoped_lock lock(stretches_mutex_);
-    stretches_.insert(route.bits);
+    // Each cell of a run has a link of its own, and they share the one before.
+    const Value before = route.header().low() == kRun ? route.pointer(0) : Value{};
+    stretches_.insert(before.is_immediate() ? route.bits : before.bits);
   }
   return true;
 }

@@ -165,7 +165,7 @@ class Routes {
   size_t young_sightings_ = 0;  // The last so many. The others hold nothing young.
   bool has_traced_sightings_ = false;
   uint64_t births_ = 0;
-  // The bits of the last link of each whole stretch of a long route. Weak. Evaluators add to it as they
+  // The bits of a link at the end of each whole stretch of a long route. Weak. Evaluators add to it as they
   // decode.
   absl::flat_hash_set<uint64_t> stretches_;
   std::mutex stretches_mutex_;

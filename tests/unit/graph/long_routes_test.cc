@@ -70,5 +70,20 @@ TEST(LongRoutes, ThoseOfManyStreamsTakeASmallPartOfTheLimit) {
   EXPECT_TRUE(routes.find_anchor(streams.back().get(), 0).has_value());
 }
 
+TEST(LongRoutes, TheCellsOfOneRunCountTheirRouteOnce) {
+  Heaps heaps(1);
+  Routes& routes = heaps[0].graph.innards().tables.routes;
+  heap::Handle route = heaps[0].keep(routes.from_recipe(heaps[0].spark({})));
+  std::vector<heap::Handle> cells;
+  for (uint64_t run = 0; run < 4200; ++run) {
+    for (int cell = 0; cell < (run < 4000 ? 1 : 200); ++cell) {
+      route.set(routes.extend(route.get(), {run % 2, 1}));
+      cells.push_back(heaps[0].keep(route.get()));
+    }
+  }
+  for (const bool is_major : {false, true}) heaps[0].machine.heap().collect(is_major);
+  EXPECT_TRUE(routes.find_anchor(route.get(), 0).has_value());
+}
+
 }  // namespace
 }  // namespace lazuli::graph
