@@ -265,31 +265,47 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [What the fixes of 0.5.0 cost](costs-of-0.5.0.md)
 - [What was kept of 454cc2a3](refused-tree.md)
 - [Tests that can find two things under one name](testing-identities.md)
+- [Tables at scale: one barrier, bins, sieves and the disk](tables-at-scale.md)
+- [Deleting segments](segments-and-purses.md)
 - [Four gaps in what a node counts](bug-accounts-of-nodes.md)
 - [A restored board was told in one notice, for which the node killed its worker](bug-board-news-too-long.md)
 - [`push DIR` published other code than Cabal builds](bug-cabal-files.md)
+- [`push DIR` chose other flags than Cabal](bug-cabal-projects-and-flags.md)
+- [A stream that went with its spark was kept](bug-cached-stream.md)
+- [A valid `case` on a GADT is refused](bug-case-that-hides-types.md)
 - [With no fault, the costly cell of a lazy table finished on several nodes](bug-costly-cell-finished-twice.md)
 - [A node that came back stopped its job's snapshots](bug-cuts-after-a-return.md)
 - [Damage to one file cost a job its later snapshots](bug-damage-blamed-later-snapshots.md)
 - [The optimiser took a value for a number](bug-dead-join-point.md)
+- [A job with one long spark was told only that spreading did not pay](bug-debt-hid-a-stretch.md)
 - [A job that waited for a shared thunk was told that spreading did not pay](bug-debt-hid-waiting.md)
 - [Deleted data stayed in nodes' caches](bug-deleted-data-in-caches.md)
 - [Stated differences from GHC](bug-differences-from-ghc.md)
 - [One Ctrl-C under `timeout` left the job running](bug-echoed-ctrl-c.md)
+- [`eval` missed a short peak](bug-eval-missed-a-peak.md)
 - [A full node evicted the digits from under an Integer](bug-evicted-digits.md)
+- [A deletion that had failed took a later put](bug-failed-deletion-landed-later.md)
 - [Faults that were stored as "out of memory"](bug-false-want-of-memory.md)
 - [A fast hash stood for a key, so one thing took another's value](bug-fast-hashes-as-identities.md)
 - [A fast clock made sound peers count as restarted](bug-fast-steady-clock.md)
+- [The snapshots of a job that a restore had undone were never removed](bug-files-of-undone-jobs.md)
 - [A key that an old release had forgotten named another job](bug-forgotten-keys.md)
 - [Replicas kept frozen figures for nodes that had moved on](bug-frozen-nodes.md)
+- [A cyclic graph was sent many times over](bug-graph-sent-again.md)
+- [An installation that was cut short failed acknowledged jobs](bug-half-installed-compiler.md)
+- [A worker could hold memory that its node did not see](bug-hidden-memory.md)
 - [A package's hidden module was replaced](bug-hidden-modules.md)
 - [A node killed honest workers for passing limits that they did not know](bug-honest-workers-broke-rules.md)
 - [A key with a few percent of the pairs failed its job for memory](bug-hot-key.md)
 - [A node just under its limit collected most of the time](bug-hovering.md)
 - [A job that spilled during a snapshot stood idle after it](bug-idle-after-a-snapshot.md)
 - [`status` and `profile` left things out](bug-incomplete-reports.md)
+- [The kernel's kills for memory were blamed wrongly, both ways](bug-kills-for-memory.md)
+- [A job ran after its user's revocation had returned](bug-late-job-of-a-revoked-user.md)
 - [At a limit on processes, a node ended when it first wrote a snapshot](bug-late-thread.md)
 - [Lazy input was read whole](bug-lazy-input-read-whole.md)
+- [A leak into a map takes hours to fail](bug-leak-into-a-map.md)
+- [A user's share grew with each rewriting of a lease](bug-leases-counted-again.md)
 - [A link in the shared folder led a node to other files](bug-link-in-the-snapshots-folder.md)
 - [Objects too long for a piece or a message](bug-long-objects.md)
 - [Long operations on Integers failed healthy jobs](bug-long-operations-failed-jobs.md)
@@ -298,57 +314,78 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [A memoised function repeated what does not depend on its key](bug-memo-made-again.md)
 - [Memo tables failed a job for memory that passed under `eval`](bug-memo-tables-failed-jobs-that-fit.md)
 - [The library took a pushed module's place](bug-names-that-the-library-gained.md)
+- [A node ended when the system refused it memory](bug-node-refused-memory.md)
 - [A node whose worker had died did nothing more for the job](bug-node-without-worker.md)
 - [Importing a package that was pushed often stalled the store](bug-often-pushed-packages.md)
 - [A loop over a table of constant size ran out of memory](bug-old-rounds-fill-the-disk.md)
+- [With one replica stopped, a restart of another shut everybody out](bug-one-away-one-restarted.md)
 - [One node's disk stopped a job's snapshots, or cost it those that it had](bug-one-disk-stopped-snapshots.md)
 - [One replica that was short of room stopped snapshots, or had their files removed](bug-one-replica-judged-snapshots.md)
 - [Open bugs of the global heap and of spilling](bug-open-in-the-heap.md)
 - [Open bugs that have no test yet](bug-open-without-tests.md)
 - [Outages failed healthy jobs](bug-outages-and-time-limits.md)
-- [Placeholders fill a small node](bug-placeholders-fill-a-node.md)
+- [Placeholders filled a small node](bug-placeholders-fill-a-node.md)
 - [`CPP` gave another text than GHC's](bug-preprocessor.md)
 - [Puts that were under way were hidden from everything else](bug-puts-under-way.md)
 - [`Read` and `ReadPrec` differed from GHC's](bug-read-parsers.md)
+- [A thunk that only found a tree became its recipe](bug-recipe-that-only-finds-its-tree.md)
 - [A record was taken as proof of its chunks](bug-records-without-chunks.md)
 - [A memoised recursion whose entries do not fit takes exponential time (open)](bug-recursion-that-does-not-fit.md)
+- [`regroup` needs memory for its pairs](bug-regroup-keeps-its-pairs.md)
+- [A death in a chain of regroups repeated every round, or sent the job back](bug-regroup-lost-its-spares.md)
 - [A repeat after exit 75 made a second job](bug-repeat-after-a-put.md)
+- [A repeat was given a job that did other work](bug-repeat-with-other-work.md)
 - [`cluster up` dropped options, and waited for a node that had ended](bug-restarting-members.md)
+- [A restore left a result unreadable, and revived credentials](bug-restore-lost-a-result.md)
 - [A host that came back after a restore hung its job](bug-restore-without-a-host.md)
+- [A node did not count the memory of a restored job](bug-restored-memory-uncounted.md)
+- [After a restore, a search over a lazy memo trie took ten times as long](bug-restored-tries.md)
 - [One drain sent a search on full nodes back three times](bug-result-in-flight-at-a-cut.md)
 - [Resumed jobs filled the replicas' disks](bug-resumes-past-the-quota.md)
 - [A retired machine counted under its successor's name](bug-retired-namesake.md)
+- [Revoking a user took no last snapshot of their jobs](bug-revoked-without-a-snapshot.md)
 - [Refused requests kept room for good](bug-room-of-refused-requests.md)
 - [A thunk in a large cyclic graph had no route](bug-routes-in-graphs.md)
 - [What `get` wrote did not run the same job](bug-running-a-job-again.md)
 - [A seed that passed its limit, and had 454cc2a3 refused](bug-seed-39.md)
+- [Simulated runs that spill did not repeat](bug-seeds-did-not-repeat.md)
 - [A compiler that was taken over could leave code for other users](bug-shared-code-cache.md)
 - [The systemd unit and the Slurm script left jobs without snapshots](bug-shipped-scripts-lost-snapshots.md)
+- [Runs, searches and exchanges went by 61 to 64 random bits](bug-short-ids.md)
 - [Two folders that were put back lost a result in silence](bug-silent-old-copies.md)
+- [A slow node held up the end of every round](bug-slow-thief.md)
 - [Small gaps in the store](bug-small-gaps-in-the-store.md)
 - [Files of snapshots went out of every node's sight](bug-snapshot-folders-out-of-sight.md)
 - [A job started from `main` because its snapshot did not fit the nodes that were left](bug-snapshot-that-does-not-fit.md)
+- [Pragmas, line ends and literate files differed from GHC's](bug-source-text.md)
 - [Sparks that nothing demanded pushed the needed entries out of memo tables](bug-speculation-pushed-out-needed-entries.md)
 - [A long operation on `Integer`s began again with garbage for its operands](bug-spilled-operands.md)
 - [A job that waited for a core was said to stand still](bug-starved-jobs-stood-still.md)
 - [A snapshot that was taken after a restore could lack a spark's input](bug-stolen-back-after-a-restore.md)
 - [A resumed job's week began at its start](bug-stop-mark-before-the-job.md)
 - [A stopped job lost its output, log or processor time](bug-stopped-jobs-kept-nothing.md)
+- [A stopped zygote ended healthy workers, and a stopped child held up its job](bug-stopped-processes.md)
 - [Jobs ran out of time on a node that could start no workers](bug-stopped-zygote.md)
 - [On a crowded machine a stuck worker was not ended](bug-stuck-worker-looked-busy.md)
+- [A sweep of jobs with long operations ran out of time](bug-suspended-out-of-time.md)
 - [A sweep ran out of time, and starved its user's long job](bug-sweeps-and-turns.md)
 - [A reader of ten cells was sent hundreds of kilobytes](bug-ten-cells.md)
 - [Tests passed whether or not their bugs showed](bug-tests-that-passed-either-way.md)
 - [`Data.Text.Read.rational` rounded twice](bug-text-rational.md)
 - [Monitoring named the wrong node](bug-the-wrong-node-was-blamed.md)
+- [Third copies revived a deleted job, and missed many results](bug-third-copies.md)
+- [`top` ended in an outage, and a replica never started on an odd path](bug-top-and-odd-folders.md)
 - [Two lost values were taken for one](bug-two-lost-values-as-one.md)
-- [A repaired report, or a memo table's name, has two values (open)](bug-two-values-after-a-repair.md)
+- [A repaired report, or a memo table's name, has two values](bug-two-values-after-a-repair.md)
 - [A program that got past the type checker could fork without bound, and hide its use](bug-unbounded-children.md)
 - [The library showed the optimiser a value under a false type](bug-unchecked-coercion.md)
+- [Table searches that nothing demanded slowed the needed one](bug-undemanded-tables.md)
 - [Earlier releases opened a database that they misread](bug-unraised-format.md)
 - [One user's control characters reached others' terminals](bug-users-text-in-terminals.md)
 - [Vectors were made that GHC never makes](bug-vectors-made-whole.md)
+- [A reader waited for a seal without end](bug-wait-for-a-seal.md)
 - [A job waited for a snapshot that could never be read, and the wait counted against its limit](bug-waits-for-lost-snapshots.md)
+- [Jobs failed for memory beside a free disk](bug-what-could-not-spill.md)
 - [Wrong counts and a wrong order of jobs](bug-wrong-figures-of-jobs.md)
 
 ## Targets

@@ -9,4 +9,4 @@ Every few waits fetched ahead again, and so brought 1.4 MB that the reader had.
 
 **Cost.** The gaps are filled one round trip at a time. The worst seed took 7,400 of them and 0.77 s of virtual time, against 400 and 0.29 s.
 
-**Test.** `SharedGraph.*` replaces `test_shared_graphs.py`. It has the same program, nodes, time limit and bound on regions, one try for each seed, and a bound on bytes.
+**Test.** `SharedGraph.*` simulates `test_shared_graphs.py`. It has the same program, nodes, time limit and bound on regions, one try for each seed, and a bound on bytes.

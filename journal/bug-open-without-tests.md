@@ -1,9 +1,10 @@
 # Open bugs that have no test yet
 
-No fix was attempted for these. Each finder is a model.
+No fix was attempted for these. None has a case, and each finder is a model. The README's others without a test have their own entries.
 
-| Case | Finder | How it shows | Cause, by reading |
-| --- | --- | --- | --- |
-| restore-1 | The tester of restores | SIGSTOP to a node's zygote makes the node kill a running worker as stuck, and then exit. 80d3484f did not | Each `clone` of a worker now waits for the zygote, and `WorkerProcess::look` takes that wait for the job's own |
-| None: it was not run | The store's tester | A repeat with `KEY@ORIGIN` and other input is given the first job, with a note, if an imported module has been pushed since | `may_stand_for` compares nothing more once a module's version differs |
-| None: it was not confirmed | The tester of restores | On crowded cores, 5 of 14 jobs of one user's sweep passed their time limits | A suspended worker wants no cores, so the time that it loses may not be excused |
+| Finder | How it shows | Cause, by reading |
+| --- | --- | --- |
+| The tester of clients' records | `resume KEY --id KEY` of a job with `--data` makes a second job under that key. A repeat of `resume` exits 1 once the old job is deleted. Each was seen once | Not known |
+| The tester of the store's fixes | After two lost disks, deleted jobs were listed for 2.5 s. After a restore with 90 revocations, some credentials worked for over 10 s | Nodes give their records back one at a time |
+| The same | `get` fails on a job that came back from a node's copy | The copy lacks a program or input of over 16 KiB |
+| The tester of the workers' fixes | A zygote with little address space makes workers that exit with code 1 | That counts as the job's crash |

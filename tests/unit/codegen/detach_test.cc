@@ -71,17 +71,20 @@ TEST_F(Detach, LeavesATaskWholeThatHasNoFrameForTheThunk) {
   EXPECT_EQ(finish(main_).value, Value::small_word(550'055'010));
 }
 
-// The verdict would be taken for the value of the detached thunk.
-TEST_F(Detach, LeavesATaskWholeThatAwaitsAVerdict) {
+TEST_F(Detach, ALateVerdictIsNotTakenForTheThunksValue) {
   const code::Executable executable = compile(R"(
     (def main (\ (u) (let inner (sum (upto 1 10))
       (let outer (case (Attempt inner 1000) took (_ (add took (I 0)))) (digit outer outer))))))");
   main_ = machine_.spawn(machine_.heap().allocate(code::Loader::instance().load(executable)));
   ASSERT_EQ(finish(main_).kind, Outcome::Kind::Attempting);
 
-  ASSERT_FALSE(machine_.detach(main_, thunk(1)));
+  const Value outer = thunk(1);
+  const auto detached = machine_.detach(main_, outer);
+  ASSERT_TRUE(detached);
   machine_.give_verdict(main_, Value::small_word(7));
-  EXPECT_EQ(finish(main_).value, Value::small_word(77));
+  machine_.resolve(outer, Value::small_word(3));
+  EXPECT_EQ(finish(main_).value, Value::small_word(33));
+  EXPECT_EQ(finish(detached->task).value, machine::kAttemptOverdue);
 }
 
 }  // namespace
