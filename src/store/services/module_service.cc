@@ -17,6 +17,21 @@ bool came_with(const ModuleRecord& module, const std::string& name) {
   return std::ranges::count(module.package_modules(), name) > 0;
 }
 
+// Records do not name their packages. Two pushes are of one if they share a hidden module, whose name has
+// the package's, or if `other` still has all that `one` exposed. Otherwise this gives one that it lacks.
+std::optional<std::string> lacked_by(const ModuleRecord& other, const ModuleRecord& one) {
+  std::set<std::string> kept;
+  for (const std::string& name : other.package_modules())
+    kept.insert({name, name.substr(name.find(':') + 1)});
+  std::optional<std::string> lacked;
+  for (const std::string& name : one.package_modules()) {
+    const bool is_hidden = name.find(':') != std::string::npos;
+    if (is_hidden && kept.contains(name)) return std::nullopt;
+    if (!is_hidden && !kept.contains(name)) lacked = name;
+  }
+  return lacked;
+}
+
 // A pushed module of that name, when it was pushed itself.
 bool may_have_imported(const ModuleRecord& module, const std::string& name) {
   return !module.has_imports() ||
@@ -175,6 +190,7 @@ ModuleService::Demands ModuleService::demands_of(const Pins& pins) {
       reject("the pins conflict: {} needs {}, but {} needs {}", demand.pin, describe(demand.source), pin_text,
              describe(source));
     }
+    demands.at(pin.module()).is_named = true;
   }
   return demands;
 }
@@ -213,19 +229,22 @@ Task<> ModuleService::refuse_names_with_two_meanings(const Program& program, int
 }
 
 void ModuleService::keep_packages_whole(const Program& program, int own_sources, const Demands& demands) {
-  std::map<std::string, int> places;
-  for (int i = 0; i < program.sources_size(); ++i) places[program.sources(i).module()] = i;
+  Sources files;
+  Sources pushed;
+  for (int i = 0; i < program.sources_size(); ++i)
+    (i < own_sources ? files : pushed)[program.sources(i).module()] = &program.sources(i);
+  // A file that a pin demands is a copy of that version.
+  for (const auto& [name, demand] : demands) {
+    if (files.erase(name) > 0 && demand.source.version() != 0) pushed[name] = &demand.source;
+  }
   for (int i = own_sources; i < program.sources_size(); ++i) {
     const Source& source = program.sources(i);
-    std::optional<ModuleRecord> importer;
+    if (demands.contains(source.module())) continue;
+    const ModuleRecord importer = load(source.module(), source.version());
     for (const std::string& name : source.imports()) {
-      const auto place = places.find(name);
-      if (place == places.end() || demands.contains(name)) continue;
-      if (!importer) importer = load(source.module(), source.version());
-      if (importer->package().empty()) break;
-      const Source& taken = program.sources(place->second);
-      place->second < own_sources ? check_file(*importer, taken) : check_version(*importer, taken);
+      if (!importer.package().empty() && files.contains(name)) check_file(importer, *files.at(name));
     }
+    check_versions(importer, pushed, demands);
   }
 }
 
@@ -292,17 +311,48 @@ void ModuleService::check_file(const ModuleRecord& importer, const Source& file)
       importer.source().module());
 }
 
-// A module that its owner has since pushed alone, or again with its importer, is a new version of the same.
-void ModuleService::check_version(const ModuleRecord& importer, const Source& taken) {
+// An import may move to a version that a pin names, that was pushed alone, or that is of the same package,
+// though not to an earlier push of the importer's own. Any other must be a copy, and its imports are then
+// judged as the importer's.
+void ModuleService::check_versions(const ModuleRecord& importer, const Sources& pushed,
+                                   const Demands& demands) {
   const Source& source = importer.source();
-  if (taken.version() == source.version() || !came_with(importer, taken.module())) return;
-  const Source meant = load(taken.module(), source.version()).source();
-  const ModuleRecord other = load(taken.module(), taken.version());
-  if (meant.text() == taken.text() || other.package().empty() || came_with(other, source.module())) return;
-  reject(
-      "{0} imports {1} of its own package, but {2} was pushed with a package that lacks {3}: add --pin {0}, "
-      "or push {3} again",
-      describe(source), describe(meant), describe(taken), source.module());
+  std::map<std::string, uint64_t> unchecked;
+  for (const ModuleVersion& import : importer.imports().versions())
+    unchecked[import.module()] = import.version();
+  std::vector<std::string> names(source.imports().begin(), source.imports().end());
+  for (size_t i = 0; i < names.size(); ++i) {
+    const auto recorded = unchecked.extract(names[i]);
+    if (recorded.empty() || !pushed.contains(recorded.key())) continue;
+    const std::string& name = recorded.key();
+    const Source& taken = *pushed.at(name);
+    const auto demand = demands.find(name);
+    if (taken.version() == recorded.mapped() || (demand != demands.end() && demand->second.is_named))
+      continue;
+    const ModuleRecord meant = load(name, recorded.mapped());
+    const ModuleRecord other = load(name, taken.version());
+    const bool is_own = came_with(importer, name);
+    std::optional<std::string> lacked;
+    if (!is_own) lacked = lacked_by(other, meant);
+    if (is_own && !came_with(other, source.module())) lacked = source.module();
+    const bool goes_back = is_own && taken.version() < source.version();
+    if (!goes_back && (other.package().empty() || !lacked)) continue;
+    if (meant.source().text() == taken.text()) {
+      names.insert(names.end(), taken.imports().begin(), taken.imports().end());
+      continue;
+    }
+    const std::string need = fmt::format("{} imports {}{}", describe(source), describe(meant.source()),
+                                         is_own ? " of its own package" : "");
+    if (demand != demands.end()) {
+      reject("{}, but the pin {} needs {}: pin versions that agree, or hide or rename one {}", need,
+             demand->second.pin, describe(taken), name);
+    }
+    reject(
+        "{}, but {} was pushed with a package that lacks {}: add --pin {}, or push again the package whose "
+        "{} is meant{}",
+        need, describe(taken), lacked.value_or(source.module()), describe(source), name,
+        is_own ? "" : ", and then " + source.module());
+  }
 }
 
 Task<std::vector<std::string>> ModuleService::resolve(Prepare& request) {

@@ -8,7 +8,7 @@
 // module means the same for ever. A program has one module of each name, so pins can conflict.
 //
 // The modules of a package count only once the last of them has been written, after the others. No file
-// of a job replaces what they import, and no other package what they import from their own.
+// of a job replaces what they import, and no other package what a module imports from a package.
 #pragma once
 
 #include <map>
@@ -50,14 +50,16 @@ class ModuleService {
   // What a pin demands of one name.
   struct Demand {
     std::string pin;
-    Source source;  // Of version 0 for the library's module.
+    Source source;          // Of version 0 for the library's module.
+    bool is_named = false;  // By a pin itself, and not only imported by a pinned module.
   };
   using Demands = std::map<std::string, Demand>;
+  using Sources = std::map<std::string, const Source*>;
 
   Task<> refuse_names_with_two_meanings(const Program& program, int own_sources, const Demands& demands);
   void keep_packages_whole(const Program& program, int own_sources, const Demands& demands);
   void check_file(const ModuleRecord& importer, const Source& file);
-  void check_version(const ModuleRecord& importer, const Source& taken);
+  void check_versions(const ModuleRecord& importer, const Sources& pushed, const Demands& demands);
   void refuse_since_hidden(const Program& program, int own_sources, const Demands& demands);
   // What the later packages that share a module with this one's hide: `routes:Config=2`, by `Config`.
   std::map<std::string, std::string> hidden_by_successors(const ModuleRecord& module);
