@@ -344,8 +344,8 @@ void ModuleService::check_versions(const ModuleRecord& importer, const Sources& 
     const std::string need = fmt::format("{} imports {}{}", describe(source), describe(meant.source()),
                                          is_own ? " of its own package" : "");
     if (demand != demands.end()) {
-      reject("{}, but the pin {} needs {}: pin versions that agree, or hide or rename one {}", need,
-             demand->second.pin, describe(taken), name);
+      reject("{}, but the pin {} needs {}: pin versions that agree", need, demand->second.pin,
+             describe(taken));
     }
     reject(
         "{}, but {} was pushed with a package that lacks {}: add --pin {}, or push again the package whose "
