@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "code/loader.h"
+#include "machine/attempt.h"
 #include "unit/codegen/compile_text.h"
 
 namespace lazuli::codegen {
