@@ -299,6 +299,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [A key with a few percent of the pairs failed its job for memory](bug-hot-key.md)
 - [A node just under its limit collected most of the time](bug-hovering.md)
 - [A job that spilled during a snapshot stood idle after it](bug-idle-after-a-snapshot.md)
+- [An import moved to another package](bug-imports-changing-package.md)
 - [`status` and `profile` left things out](bug-incomplete-reports.md)
 - [The kernel's kills for memory were blamed wrongly, both ways](bug-kills-for-memory.md)
 - [A job ran after its user's revocation had returned](bug-late-job-of-a-revoked-user.md)
@@ -380,6 +381,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [A program that got past the type checker could fork without bound, and hide its use](bug-unbounded-children.md)
 - [The library showed the optimiser a value under a false type](bug-unchecked-coercion.md)
 - [Table searches that nothing demanded slowed the needed one](bug-undemanded-tables.md)
+- [The store does not know a package's name](bug-unnamed-packages.md)
 - [Earlier releases opened a database that they misread](bug-unraised-format.md)
 - [One user's control characters reached others' terminals](bug-users-text-in-terminals.md)
 - [Vectors were made that GHC never makes](bug-vectors-made-whole.md)

@@ -16,3 +16,5 @@ The first fix asked only that the result be allocated after the inner thunk had 
 **Cost.** None was measured. Only recipes that could not work are lost, and those of merged thunks.
 
 **Test.** `Laziness.AThunkThatOnlyFindsATreeIsNotItsRecipe`. Without the fix, most of its runs end in `<<loop>>`.
+
+**Not settled.** A piece of a region that is decoded during a thunk is credited to that thunk too. The tester got no loop from that in about 400 jobs.

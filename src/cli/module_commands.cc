@@ -43,13 +43,14 @@ void refuse_loss_of_hidden_imports(store::Client& client, const store::Source& f
 void push(const ModuleOptions& options) {
   store::Client client(options.cluster.load());
   store::Program package;
-  if (std::filesystem::is_directory(options.file)) {
+  const bool is_folder = std::filesystem::is_directory(options.file);
+  if (is_folder) {
     package = gather_package(options.file, options.extensions);
   } else {
     *package.add_sources() = read_source(options.file, {.extensions = options.extensions});
     refuse_loss_of_hidden_imports(client, package.sources(0));
   }
-  for (const store::ModuleVersion& pushed : client.push(package, options.user))
+  for (const store::ModuleVersion& pushed : client.push(package, options.user, is_folder))
     print(fmt::format("{}={}\n", pushed.module(), pushed.version()));
 }
 

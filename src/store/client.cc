@@ -228,8 +228,9 @@ Source Client::module(const std::string& name, uint64_t version) {
   return impl_->ask(request).pushed_sources(0);
 }
 
-std::vector<ModuleVersion> Client::push(const Program& package, const std::string& user) {
-  return impl_->run(impl_->session().push(package, user));
+std::vector<ModuleVersion> Client::push(const Program& package, const std::string& user,
+                                        bool is_whole_package) {
+  return impl_->run(impl_->session().push(package, user, is_whole_package));
 }
 
 Program Client::resolve(const Program& program, const Versions& versions, const FindModules& find_modules) {

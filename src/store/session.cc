@@ -396,12 +396,13 @@ Task<Program> Session::resolve(Program program, Versions versions, FindModules f
   co_return program;
 }
 
-Task<std::vector<ModuleVersion>> Session::push(Program package, std::string user) {
+Task<std::vector<ModuleVersion>> Session::push(Program package, std::string user, bool is_whole_package) {
   check_limits(package);
   Request request;
   Push& push = *request.mutable_push();
   *push.mutable_sources() = package.sources();
   push.set_user(std::move(user));
+  push.set_is_whole_package(is_whole_package);
   while (true) {
     const Reply reply = co_await ask(request);
     if (reply.next_number() == 0 && !reply.modules().empty())

@@ -75,7 +75,6 @@ def test_a_file_that_is_pushed_alone_does_not_swap_a_hidden_import(cluster, push
     assert cluster.ok("eval", printing("Dive")) == "[1]\n"
 
 
-@known_bug("a package of one module is recorded as a file that was pushed alone")
 def test_a_package_of_one_module_does_not_replace_that_of_another(cluster, push, printing):
     push("kilns", Kiln="Heat", Heat=1)
     push("weather", Heat=77)

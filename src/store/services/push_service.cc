@@ -62,7 +62,8 @@ ModuleVersions imports_of(const Source& source, const Program& program) {
 }
 
 // For the program's first `count` sources. `common` has what their versions share.
-std::vector<ModuleRecord> records_of(Program program, int count, const ModuleVersion& common) {
+std::vector<ModuleRecord> records_of(Program program, const Push& push, const ModuleVersion& common) {
+  const int count = push.sources_size();
   std::string contents;
   for (const Source& source : program.sources())
     contents += bytes_of(Hash::of(source.text())) + bytes_of(question_of(source.module(), source.version()));
@@ -74,7 +75,7 @@ std::vector<ModuleRecord> records_of(Program program, int count, const ModuleVer
     version.set_module(source.module());
     version.set_hash(bytes_of(Hash::of(source.text())));
     *modules[i].mutable_imports() = imports_of(source, program);
-    if (count == 1) break;
+    if (count == 1 && !push.is_whole_package()) break;
     modules[i].set_package(bytes_of(Hash::of(contents)));
     for (int other = 0; other < count; ++other)
       modules[i].add_package_modules(program.sources(other).module());
@@ -218,7 +219,7 @@ Task<Reply> PushService::push(const net::Identity& identity, Asker asker, const 
   common.set_version(request.version());
   common.set_owner(asker.user);
   common.set_pushed_unix_ms(clock_.unix_ms());
-  const std::vector<ModuleRecord> modules = records_of(program, request.sources_size(), common);
+  const std::vector<ModuleRecord> modules = records_of(program, request, common);
   if (request.version() == 0) {
     Reply reply = co_await reserve(modules);
     for (int i = request.sources_size(); reply.next_number() != 0 && i < program.sources_size(); ++i) {
