@@ -198,8 +198,10 @@ TEST_F(Spilling, ASimulatedRunRepeats) {
                       counter("spilled_bytes"));
   };
   const auto first = run();
-  machine::Machine::interrupt();  // As the timer of `eval` may, after its last slice.
-  EXPECT_EQ(run(), first);
+  for (int again = 0; again < 2; ++again) {
+    machine::Machine::interrupt();  // As the timer of `eval` may, after its last slice.
+    EXPECT_EQ(run(), first);
+  }
 }
 
 TEST_F(Spilling, PeersStandInForADiskThatFills) {
