@@ -1,5 +1,4 @@
 // lazuli push, modules
-#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
@@ -8,7 +7,6 @@
 #include "cli/streams.h"
 #include "store/client.h"
 #include "store/library_names.h"
-#include "syntax/packages.h"
 
 namespace lazuli::cli {
 namespace {
@@ -23,34 +21,11 @@ struct ModuleOptions {
   bool retires = false;
 };
 
-// A file that is pushed alone cannot import hidden modules, so it would get any others of their names.
-void refuse_loss_of_hidden_imports(store::Client& client, const store::Source& file) {
-  store::Source newest;
-  try {
-    newest = client.module(file.module(), 0);
-  } catch (const store::StoreError& error) {
-    if (error.kind() != store::StoreError::Kind::kRejected) throw;
-  }
-  for (const std::string& import : newest.imports()) {
-    const std::string_view plain = syntax::without_package(import);
-    if (plain == import || std::ranges::count(file.imports(), plain) == 0) continue;
-    throw Error(
-        "{}={} imports the hidden {}, but {} alone would import another {}: push its package's folder",
-        newest.module(), newest.version(), import, file.file_name(), plain);
-  }
-}
-
 void push(const ModuleOptions& options) {
   store::Client client(options.cluster.load());
-  store::Program package;
-  const bool is_folder = std::filesystem::is_directory(options.file);
-  if (is_folder) {
-    package = gather_package(options.file, options.extensions);
-  } else {
-    *package.add_sources() = read_source(options.file, {.extensions = options.extensions});
-    refuse_loss_of_hidden_imports(client, package.sources(0));
-  }
-  for (const store::ModuleVersion& pushed : client.push(package, options.user, is_folder))
+  const PushedFiles files = gather_push(options.file, options.extensions);
+  for (const store::ModuleVersion& pushed :
+       client.push(files.modules, options.user, files.is_folder, files.cabal))
     print(fmt::format("{}={}\n", pushed.module(), pushed.version()));
 }
 

@@ -1,6 +1,7 @@
 #include "cli/sources.h"
 
 #include "cli/exit.h"
+#include "syntax/read_package.h"
 
 namespace lazuli::cli {
 namespace {
@@ -22,26 +23,29 @@ auto refusing_large(const auto& read) {
   }
 }
 
-store::Program gather(const auto& read) {
+store::Program to_program(std::vector<syntax::ModuleFile> modules) {
   store::Program program;
-  for (syntax::ModuleFile& module : refusing_large(read))
-    *program.add_sources() = to_source(std::move(module));
+  for (syntax::ModuleFile& module : modules) *program.add_sources() = to_source(std::move(module));
   return program;
 }
 
 }  // namespace
 
-store::Source read_source(const std::filesystem::path& file, const syntax::Lookup& lookup) {
-  return to_source(refusing_large([&] { return syntax::read_module(file, lookup); }));
-}
-
 store::Program gather_program(const std::filesystem::path& main_file, const syntax::Lookup& lookup) {
-  return gather([&] { return syntax::read_program(main_file, lookup); });
+  return to_program(refusing_large([&] { return syntax::read_program(main_file, lookup); }));
 }
 
-store::Program gather_package(const std::filesystem::path& folder,
-                              const std::vector<std::string>& extensions) {
-  return gather([&] { return syntax::read_package(folder, extensions); });
+PushedFiles gather_push(const std::filesystem::path& path, const std::vector<std::string>& extensions) {
+  PushedFiles files{.is_folder = is_directory(path)};
+  syntax::Package package = refusing_large([&] {
+    return files.is_folder ? syntax::read_package(path, extensions) : syntax::read_alone(path, extensions);
+  });
+  files.modules = to_program(std::move(package.modules));
+  files.cabal.set_name(package.library.package);
+  for (const std::string& name : package.library.needs) files.cabal.add_needs(name);
+  for (const std::string& name : package.library.reexports) files.cabal.add_reexports(name);
+  for (const std::string& name : package.left_out) files.cabal.add_left_out(name);
+  return files;
 }
 
 store::FindModules module_finder(std::filesystem::path main_file, syntax::Lookup lookup) {

@@ -8,13 +8,18 @@
 
 namespace lazuli::cli {
 
-store::Source read_source(const std::filesystem::path& file, const syntax::Lookup& lookup = {});
-
 // The modules that syntax::read_program finds.
 store::Program gather_program(const std::filesystem::path& main_file, const syntax::Lookup& lookup = {});
-store::Program gather_package(const std::filesystem::path& folder,
-                              const std::vector<std::string>& extensions);
 // Looks in the same places for what pushed modules import.
 store::FindModules module_finder(std::filesystem::path main_file, syntax::Lookup lookup);
+
+struct PushedFiles {
+  store::Program modules;
+  store::CabalFile cabal;
+  bool is_folder = false;
+};
+
+// Of a file or a folder.
+PushedFiles gather_push(const std::filesystem::path& path, const std::vector<std::string>& extensions);
 
 }  // namespace lazuli::cli

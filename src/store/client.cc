@@ -229,8 +229,8 @@ Source Client::module(const std::string& name, uint64_t version) {
 }
 
 std::vector<ModuleVersion> Client::push(const Program& package, const std::string& user,
-                                        bool is_whole_package) {
-  return impl_->run(impl_->session().push(package, user, is_whole_package));
+                                        bool is_whole_package, const CabalFile& cabal) {
+  return impl_->run(impl_->session().push(package, user, is_whole_package, cabal));
 }
 
 Program Client::resolve(const Program& program, const Versions& versions, const FindModules& find_modules) {

@@ -112,7 +112,7 @@ class Client {
   // Checks modules, and publishes all or none, with one number. They may import the library and other pushed
   // modules. `user` is as in Submission.
   std::vector<ModuleVersion> push(const Program& package, const std::string& user = {},
-                                  bool is_whole_package = false);
+                                  bool is_whole_package = false, const CabalFile& cabal = {});
   // The program, with the further files and the pushed modules that it needs appended.
   Program resolve(const Program& program, const Versions& versions = {},
                   const FindModules& find_modules = {});

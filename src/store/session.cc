@@ -396,13 +396,15 @@ Task<Program> Session::resolve(Program program, Versions versions, FindModules f
   co_return program;
 }
 
-Task<std::vector<ModuleVersion>> Session::push(Program package, std::string user, bool is_whole_package) {
+Task<std::vector<ModuleVersion>> Session::push(Program package, std::string user, bool is_whole_package,
+                                               CabalFile cabal) {
   check_limits(package);
   Request request;
   Push& push = *request.mutable_push();
   *push.mutable_sources() = package.sources();
   push.set_user(std::move(user));
   push.set_is_whole_package(is_whole_package);
+  *push.mutable_cabal() = std::move(cabal);
   while (true) {
     const Reply reply = co_await ask(request);
     if (reply.next_number() == 0 && !reply.modules().empty())

@@ -43,7 +43,8 @@ class Session : public net::Process {
   Task<std::string> trace(Hash job);
   Task<JobList> list(JobFilter filter = {});
   Task<JobStatus> cancel(Hash job);
-  Task<std::vector<ModuleVersion>> push(Program package, std::string user, bool is_whole_package = false);
+  Task<std::vector<ModuleVersion>> push(Program package, std::string user, bool is_whole_package = false,
+                                        CabalFile cabal = {});
   Task<Program> resolve(Program program, Versions versions, FindModules find_modules = {});
   Task<DataVersion> put(NewData data);
   Task<DataVersion> find_data(std::string name, uint64_t version, std::string user);

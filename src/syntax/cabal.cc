@@ -35,6 +35,8 @@ class Reader {
     read_options();
     out_.exposed = modules("exposed-modules");
     out_.hidden = modules("other-modules");
+    for (const Word& word : list("reexported-modules"))
+      out_.reexports.emplace_back(without_package(word.text));
     return std::move(out_);
   }
 
@@ -87,6 +89,7 @@ class Reader {
       for (const auto& [name, is_met] : dependencies_of(*field)) {
         if (name == out_.package || std::ranges::count(sections_.inner_libraries, name) > 0)
           unsupported(field->position, "a library that needs another library of its own package");
+        out_.needs.push_back(name);
         out_.lookup.packages[name] = library_version(name);
       }
     }
@@ -174,14 +177,32 @@ class Reader {
   CabalLibrary out_;
 };
 
+SourceFile source_of(const fs::path& file) {
+  const std::string text = read_file(file, kMaxBytes);
+  if (text.size() > kMaxBytes) throw Error("{}: cannot read a file of over 1 MiB", file.string());
+  return cabal_source(file.string(), text);
+}
+
+bool lists_any(const CabalItem& item, const std::set<std::string>& names) {
+  if (item.name != "exposed-modules" && item.name != "other-modules")
+    return std::ranges::any_of(item.inside, [&](const CabalItem& inner) { return lists_any(inner, names); });
+  return std::ranges::any_of(split_words(item.text, WordRule::SpacesAndCommas, item.position),
+                             [&](const std::string& word) { return names.contains(word); });
+}
+
 }  // namespace
 
 CabalLibrary read_cabal_file(const fs::path& file) {
-  const std::string text = read_file(file, kMaxBytes);
-  if (text.size() > kMaxBytes) throw Error("{}: cannot read a file of over 1 MiB", file.string());
-  const SourceFile source = cabal_source(file.string(), text);
+  const SourceFile source = source_of(file);
   const std::vector<CabalItem> items = read_cabal_items(source);
   return Reader(file.has_parent_path() ? file.parent_path() : ".", select_fields(items, source)).read();
+}
+
+bool may_have_module(const fs::path& file, const std::set<std::string>& names) {
+  const SourceFile source = source_of(file);
+  return std::ranges::any_of(read_cabal_items(source), [&](const CabalItem& item) {
+    return item.name == "library" && item.text.empty() && lists_any(item, names);
+  });
 }
 
 }  // namespace lazuli::syntax

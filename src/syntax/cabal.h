@@ -13,11 +13,15 @@ struct CabalLibrary {
   std::string package;
   std::vector<std::string> exposed;
   std::vector<std::string> hidden;
+  std::vector<std::string> needs;  // The packages in `build-depends`.
+  std::vector<std::string> reexports;
   Lookup lookup;
 };
 
 // What Cabal 3.4 would build with GHC 9.0.2 on Linux. Each module has a file. Throws Error, with the line,
 // for all that would make Cabal build anything else.
 CabalLibrary read_cabal_file(const std::filesystem::path& file);
+// Whether its section `library` lists one of the modules, under any condition. This needs only its layout.
+bool may_have_module(const std::filesystem::path& file, const std::set<std::string>& names);
 
 }  // namespace lazuli::syntax

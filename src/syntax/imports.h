@@ -62,8 +62,4 @@ std::vector<ModuleFile> read_program(const std::filesystem::path& main_file, con
 std::vector<ModuleFile> read_imports(const std::filesystem::path& main_file, std::vector<std::string> names,
                                      const Lookup& lookup);
 
-// The library of the folder's Cabal file, or else every module under the folder but Main.
-std::vector<ModuleFile> read_package(const std::filesystem::path& folder,
-                                     const std::vector<std::string>& extensions);
-
 }  // namespace lazuli::syntax

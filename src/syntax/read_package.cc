@@ -1,7 +1,7 @@
-// The modules that `push DIR` publishes.
+#include "syntax/read_package.h"
+
 #include <algorithm>
 
-#include "syntax/cabal.h"
 #include "syntax/characters.h"
 #include "syntax/imports.h"
 #include "syntax/module_text.h"
@@ -72,30 +72,101 @@ void hide_unexposed(std::vector<ModuleFile>& modules, const CabalLibrary& librar
   }
 }
 
-}  // namespace
-
-std::vector<ModuleFile> read_package(const fs::path& folder, const std::vector<std::string>& extensions) {
-  std::vector<fs::path> cabal_files;
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+std::vector<fs::path> cabal_files_in(const fs::path& folder, fs::directory_options options = {}) {
+  std::vector<fs::path> files;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, options)) {
     // Editors and archivers leave files such as .#a.cabal and ._a.cabal.
     if (entry.path().extension() == ".cabal" && !entry.path().filename().native().starts_with('.') &&
         !entry.is_directory())
-      cabal_files.push_back(entry);
+      files.push_back(entry);
   }
-  if (cabal_files.size() > 1) throw Error("{} has several Cabal files", folder.string());
+  return files;
+}
+
+CabalLibrary library_of(const std::vector<fs::path>& cabal_files,
+                        const std::vector<std::string>& extensions) {
+  if (cabal_files.size() > 1)
+    throw Error("{} has several Cabal files", cabal_files[0].parent_path().string());
+  CabalLibrary library = read_cabal_file(cabal_files[0]);
+  std::ranges::copy(extensions, std::back_inserter(library.lookup.extensions));
+  return library;
+}
+
+// A hidden module has the version of its importers, so neither can be pushed without the other.
+Package read_part(const fs::path& file, const std::string& name, CabalLibrary library) {
+  const auto refuse_if_hidden = [&](const std::string& module) {
+    if (std::ranges::count(library.exposed, module) > 0 || !find_module(library.lookup.folders, module))
+      return;
+    throw Error("{} {} the hidden {}:{}, and so cannot be pushed alone: push its package's folder",
+                file.string(), module == name ? "is" : "imports", library.package, module);
+  };
+  refuse_if_hidden(name);
+  Package part{.modules = {read_module(file, library.lookup)}};
+  const ModuleSummary& summary = part.modules[0].summary;
+  if (summary.name != name) {
+    throw Error("{}:1:1: error: the package {} has this file as `{}`, but it holds the module `{}`",
+                file.string(), library.package, name, summary.name);
+  }
+  std::ranges::for_each(summary.imports, refuse_if_hidden);
+  std::ranges::remove_copy(library.exposed, std::back_inserter(part.left_out), name);
+  for (const std::string& hidden : library.hidden) part.left_out.push_back(library.package + ":" + hidden);
+  part.library = std::move(library);
+  return part;
+}
+
+// `path` is a whole path of the file.
+std::optional<Package> read_if_in_library(const fs::path& file, const fs::path& path,
+                                          const std::vector<std::string>& extensions) {
+  std::string name = path.stem();
+  std::set<std::string> names{name};  // That its path could spell.
+  fs::path folder = path.parent_path();
+  std::vector<fs::path> cabal_files;
+  while ((cabal_files = cabal_files_in(folder, fs::directory_options::skip_permission_denied)).empty()) {
+    if (!folder.has_relative_path()) return std::nullopt;
+    names.insert(name.insert(0, folder.filename().string() + "."));
+    folder = folder.parent_path();
+  }
+  if (std::ranges::none_of(cabal_files, [&](const fs::path& one) { return may_have_module(one, names); }))
+    return std::nullopt;
+  CabalLibrary library = library_of(cabal_files, extensions);
+  for (const std::string& module : names) {
+    const std::optional<fs::path> found = find_module(library.lookup.folders, module);
+    const bool is_listed =
+        std::ranges::count(library.exposed, module) + std::ranges::count(library.hidden, module) > 0;
+    if (is_listed && found && fs::equivalent(*found, file))
+      return read_part(file, module, std::move(library));
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Package read_package(const fs::path& folder, const std::vector<std::string>& extensions) {
+  const std::vector<fs::path> cabal_files = cabal_files_in(folder);
   if (cabal_files.empty()) {
     if (exists(folder / "package.yaml"))
       throw Error("{} has a package.yaml: run hpack to make its Cabal file", folder.string());
     const Lookup lookup{.folders = {folder}, .extensions = extensions};
-    return read_all(folder, Walk(lookup).names(), lookup);
+    return {.modules = read_all(folder, Walk(lookup).names(), lookup)};
   }
-  CabalLibrary library = read_cabal_file(cabal_files[0]);
-  std::ranges::copy(extensions, std::back_inserter(library.lookup.extensions));
+  CabalLibrary library = library_of(cabal_files, extensions);
   std::vector<std::string> names = library.exposed;
   std::ranges::copy(library.hidden, std::back_inserter(names));
   std::vector<ModuleFile> modules = read_all(folder, std::move(names), library.lookup);
   hide_unexposed(modules, library);
-  return modules;
+  return {.modules = std::move(modules), .library = std::move(library)};
+}
+
+Package read_alone(const fs::path& file, const std::vector<std::string>& extensions) {
+  if (fs::is_regular_file(file)) {
+    // A link may stand in a package, or lead into one.
+    std::error_code nameless;
+    for (const fs::path& path : {absolute(file).lexically_normal(), canonical(file, nameless)}) {
+      if (!fs::equivalent(path, file, nameless)) continue;
+      if (std::optional<Package> part = read_if_in_library(file, path, extensions)) return std::move(*part);
+    }
+  }
+  return {.modules = {read_module(file, {.extensions = extensions})}};
 }
 
 }  // namespace lazuli::syntax

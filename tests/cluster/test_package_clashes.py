@@ -1,24 +1,34 @@
 """An import of a pushed module does not move to another package in silence."""
 
 import pytest
-from known_bugs import known_bug
+
+
+def module_text(module, value):
+    """Its `value` is a number, or that of the module that is named."""
+    body = f"value = {value} :: Int" if isinstance(value, int) else f"import qualified {value}\nvalue = {value}.value"
+    return f"module {module} where\n{body}\n"
 
 
 @pytest.fixture
-def push(cluster, program):
-    """Pushes a Cabal package. Each module's `value` is a number, or that of the module that is named."""
-    def push_package(name, hidden=(), **modules):
-        for module, value in modules.items():
-            body = f"value = {value} :: Int" if isinstance(value, int) else (
-                f"import qualified {value}\nvalue = {value}.value")
-            program(f"module {module} where\n{body}\n", f"{name}/{module}.hs")
+def package(program):
+    def write(name, hidden=(), needs="base", fields="", **modules):
         exposed = " ".join(module for module in modules if module not in hidden)
         folder = program(f"cabal-version: 2.2\nname: {name}\nversion: 1\nlibrary\n  exposed-modules: {exposed}\n"
-                         f"  other-modules: {' '.join(hidden)}\n", f"{name}/{name}.cabal").parent
-        try:
-            cluster.ok("push", folder)
-        except AssertionError as problem:
-            pytest.fail(f"not set up: {problem}")
+                         f"  other-modules: {' '.join(hidden)}\n  build-depends: base, {needs}\n  {fields}\n",
+                         f"{name}/{name}.cabal").parent
+        for earlier in folder.glob("*.hs"):
+            earlier.unlink()
+        for module, value in modules.items():
+            program(module_text(module, value), f"{name}/{module}.hs")
+        return folder
+    return write
+
+
+@pytest.fixture
+def push(cluster, package):
+    def push_package(*names, **modules):
+        folder = package(*names, **modules)
+        cluster.ok("push", folder)
         return folder
     return push_package
 
@@ -59,19 +69,21 @@ def test_a_pin_does_not_give_its_imports_to_a_later_push_of_its_package(cluster,
 
 def test_an_import_follows_its_dependency_and_no_other_package(cluster, push, printing):
     push("globes", Globe="Datum", Datum=1)
-    push("charts", Chart="Datum", Legend=0)
+    push("charts", needs="globes", Chart="Datum", Legend=0)
     push("globes", Globe="Datum", Datum=2, Pole=0)
     assert cluster.ok("eval", printing("Chart")) == "[2]\n"
     push("surveys", Survey="Datum", Datum=77)
-    assert "Chart=1 imports Datum=1, but Datum=3 was pushed with a package that lacks Globe" in (
+    assert "Chart=1 imports Datum=1, but Datum=3 was pushed with the package surveys" in (
         cluster.fails(1, "eval", printing("Chart")))
     assert cluster.ok("eval", "--pin=Chart=1", printing("Chart")) == "[1]\n"
 
 
-def test_a_file_that_is_pushed_alone_does_not_swap_a_hidden_import(cluster, push, printing):
+def test_a_file_that_is_pushed_alone_does_not_swap_a_hidden_import(cluster, push, printing, program):
     push("public", Depth=77)
     folder = push("dives", ["Depth"], Dive="Depth", Depth=1)
-    assert "Dive=1 imports the hidden dives:Depth" in cluster.fails(1, "push", folder / "Dive.hs")
+    assert "Dive.hs imports the hidden dives:Depth" in cluster.fails(1, "push", folder / "Dive.hs")
+    copy = program(module_text("Dive", "Depth"), "alone/Dive.hs")
+    assert "Dive=1 imports the hidden dives:Depth" in cluster.fails(1, "push", copy)
     assert cluster.ok("eval", printing("Dive")) == "[1]\n"
 
 
@@ -81,8 +93,107 @@ def test_a_package_of_one_module_does_not_replace_that_of_another(cluster, push,
     cluster.fails(1, "eval", printing("Kiln"))
 
 
-@known_bug("nothing links two pushes of a package that share no name")
 def test_a_hidden_module_is_stale_though_the_pushes_share_no_name(cluster, push, printing):
     push("looms", Thread=1)
     push("looms", ["Thread"], Loom="Thread", Thread=2)
-    cluster.fails(1, "eval", printing("Loom", "Thread"))
+    assert "has since hidden it, as looms:Thread=2" in cluster.fails(1, "eval", printing("Loom", "Thread"))
+    assert "/" not in cluster.ok("modules")
+
+
+def test_a_module_is_not_stale_for_another_packages_hidden_one(cluster, push, printing):
+    push("spools", Yarn=1)
+    push("mills", ["Yarn"], Mill="Yarn", Yarn=2)
+    assert cluster.ok("eval", printing("Mill", "Yarn")) == "[2,1]\n"
+
+
+def test_a_dropped_module_is_stale_until_another_package_has_it(cluster, push, printing):
+    push("forges", Anvil=1)
+    push("forges", Forge=2)
+    assert "the package forges does not expose it" in cluster.fails(1, "eval", printing("Anvil"))
+    assert cluster.ok("eval", "--pin=Anvil=1", printing("Anvil", "Forge")) == "[1,2]\n"
+    push("smithies", Anvil=3)
+    push("forges", needs="smithies", Forge="Anvil")
+    assert cluster.ok("eval", printing("Anvil", "Forge")) == "[3,3]\n"
+
+
+def test_a_package_does_not_import_what_it_drops(cluster, push, package):
+    push("wells", Well="Rope", Rope=1)
+    assert "not in `build-depends`" in cluster.fails(1, "push", package("wells", Well="Rope"))
+
+
+def test_an_import_does_not_follow_a_package_that_has_all_the_modules_of_its_own(cluster, push, printing):
+    push("tides", Tide=1)
+    push("ports", needs="tides", Port="Tide")
+    push("moons", Tide=77, Moon=0)
+    assert "Tide=2 was pushed with the package moons" in cluster.fails(1, "eval", printing("Port"))
+    push("ports", needs="moons", Port="Tide")
+    assert cluster.ok("eval", printing("Port")) == "[77]\n"
+
+
+def test_a_renamed_package_that_hides_a_module_leaves_it_stale(cluster, push, printing):
+    push("canoes", Canoe="Paddle", Paddle=1)
+    push("kayaks", ["Paddle"], Canoe="Paddle", Paddle=2)
+    assert "stale" in cluster.fails(1, "eval", printing("Canoe", "Paddle"))
+
+
+def test_a_push_imports_only_from_its_build_depends(cluster, push, package, printing, program):
+    push("metres", Unit=1)
+    push("yards", Unit=77)
+    for needs, message in [("metres", "push metres again"), ("base", "yards, which is not in `build-depends`"),
+                           ("metres, yards", "metres exposes it too")]:
+        assert message in cluster.fails(1, "push", package("rulers", needs=needs, Ruler="Unit"))
+    rulers = package("rulers", needs="metres", Ruler="Unit")
+    nameless = program(module_text("Unit", 78), "plain/Unit.hs")
+    for other in (nameless, nameless.parent):
+        cluster.ok("push", other)
+        assert "push metres again" in cluster.fails(1, "push", rulers)
+    push("metres", Unit=1)
+    cluster.ok("push", rulers)
+    assert cluster.ok("eval", printing("Ruler")) == "[1]\n"
+
+
+def test_or_from_what_those_export_again(cluster, push, printing):
+    push("seeds", Seed=1)
+    push("plants", needs="seeds", fields="reexported-modules: seeds:Seed", Plant=0)
+    push("gardens", needs="plants", Garden="Seed")
+    push("seeds", Seed=2)
+    assert cluster.ok("eval", printing("Garden")) == "[2]\n"
+
+
+def test_an_import_of_no_package_does_not_move_to_one_that_is_not_needed(cluster, push, printing, program):
+    cluster.ok("push", program(module_text("Ink", 1), "alone/Ink.hs"))
+    push("pens", Pen="Ink")
+    push("squids", Ink=77)
+    assert "the package squids" in cluster.fails(1, "eval", printing("Pen"))
+
+
+def test_two_users_packages_of_one_name_are_two(cluster, push, package, printing):
+    push("tools", Hammer=1)
+    assert cluster.ok("push", "--user=eve", package("tools", Saw=2)) == "Saw=1\n"
+    assert cluster.ok("eval", printing("Hammer", "Saw")) == "[1,2]\n"
+    assert "is of eve's package tools" in cluster.fails(1, "push", package("sheds", needs="tools", Shed="Saw"))
+    cluster.fails(1, "push", "--user=ian", package("sheds", needs="tools", Shed="Saw", Bench="Hammer"))
+    cluster.ok("push", "--user=ian", package("sheds", needs="tools", Shed="Saw"))
+
+
+def test_nor_does_a_file_that_is_pushed_alone_get_a_new_import_of_a_hidden_name(cluster, push, package, program):
+    push("open", Slope=77)
+    folder = push("hills", ["Slope"], Hill=0, Ridge="Slope", Slope=1)
+    assert "is the hidden hills:Slope" in cluster.fails(1, "push", folder / "Slope.hs")
+    cluster.ok("push", program(module_text("Hill", 2), "alone/Hill.hs"))
+    package("hills", ["Slope"], Hill="Slope", Peak="Slope", Slope=1)
+    for file in (folder / "Hill.hs", folder / "Peak.hs", program(module_text("Hill", "Slope"), "alone/Hill.hs")):
+        assert "the hidden hills:Slope" in cluster.fails(1, "push", file)
+
+
+def test_a_file_of_a_package_is_pushed_as_a_part_of_it(cluster, push, printing, program):
+    push("ovens", Oven="Flame", Flame=1)
+    push("lamps", fields="cpp-options: -DBRIGHT", Lamp="Flame", Flame=1)
+    file = program("{-# LANGUAGE CPP #-}\nmodule Flame where\nvalue :: Int\n"
+                   "#ifdef BRIGHT\nvalue = 2\n#else\nvalue = 77\n#endif\n", "lamps/Flame.hs")
+    for _ in range(2):
+        assert cluster.ok("push", file) == "Flame=3\n"
+    assert cluster.ok("eval", printing("Lamp")) == "[2]\n"
+    cluster.fails(1, "eval", printing("Oven"))
+    cluster.ok("push", file.with_name("Lamp.hs"))
+    assert cluster.ok("eval", printing("Lamp", "Flame")) == "[2,2]\n"

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "store/library_names.h"
+#include "store/services/build_depends.h"
 #include "store/services/user_records.h"
 
 namespace lazuli::store {
@@ -61,26 +62,38 @@ ModuleVersions imports_of(const Source& source, const Program& program) {
   return imports;
 }
 
-// For the program's first `count` sources. `common` has what their versions share.
+// For the push's own sources, with which the program begins, and then for its seal. `common` has what their
+// versions share.
 std::vector<ModuleRecord> records_of(Program program, const Push& push, const ModuleVersion& common) {
-  const int count = push.sources_size();
-  std::string contents;
+  std::string contents =
+      bytes_of(Hash::of(common.owner())) + bytes_of(Hash::of(push.cabal().SerializeAsString()));
   for (const Source& source : program.sources())
     contents += bytes_of(Hash::of(source.text())) + bytes_of(question_of(source.module(), source.version()));
-  for (int i = 0; i < count; ++i) program.mutable_sources(i)->set_version(common.version());
-  std::vector<ModuleRecord> modules(count);
-  for (int i = 0; i < count; ++i) {
-    const Source& source = *modules[i].mutable_source() = program.sources(i);
-    ModuleVersion& version = *modules[i].mutable_version() = common;
+  for (int i = 0; i < push.sources_size(); ++i) program.mutable_sources(i)->set_version(common.version());
+  std::vector<Source> sources(program.sources().begin(), program.sources().begin() + push.sources_size());
+  if (!push.cabal().name().empty()) {
+    Source& seal = sources.emplace_back();
+    seal.set_module(seal_of(common.owner(), push.cabal().name()));
+    seal.set_version(common.version());
+  }
+  std::vector<ModuleRecord> modules;
+  for (const Source& source : sources) {
+    ModuleRecord& module = modules.emplace_back();
+    *module.mutable_source() = source;
+    ModuleVersion& version = *module.mutable_version() = common;
     version.set_module(source.module());
     version.set_hash(bytes_of(Hash::of(source.text())));
-    *modules[i].mutable_imports() = imports_of(source, program);
-    if (count == 1 && !push.is_whole_package()) break;
-    modules[i].set_package(bytes_of(Hash::of(contents)));
-    for (int other = 0; other < count; ++other)
-      modules[i].add_package_modules(program.sources(other).module());
+    *module.mutable_imports() = imports_of(source, program);
+    *module.mutable_cabal() = push.cabal();
+    if (sources.size() == 1 && !push.is_whole_package()) break;
+    module.set_package(bytes_of(Hash::of(contents)));
+    for (const Source& other : sources) module.add_package_modules(other.module());
   }
   return modules;
+}
+
+void add_published(Reply& reply, const ModuleRecord& module) {
+  if (!is_seal(module.version().module())) *reply.add_modules() = module.version();
 }
 
 // The compiler checks what the first source leads to.
@@ -114,11 +127,12 @@ Task<Program> PushService::check(const Asker& asker, const Push& request) {
   for (Source& source : *program.mutable_sources()) {
     const std::string& name = source.module();
     if (name.empty() || name == "Main") reject("a pushed module needs a header, and a name other than Main");
-    if (name.find('=') != std::string::npos) reject("{} is not a module's name", name);
+    if (name.find('=') != std::string::npos || is_seal(name)) reject("{} is not a module's name", name);
     const bool is_in_library = code_.compiler().in_library(name);
     if (is_retirement(source)) {
       co_await modules_.catch_up();
-      if (!is_in_library || !modules_.newest(name)) reject("{} is not both in the library and pushed", name);
+      if (!is_in_library || !modules_.records().newest(name))
+        reject("{} is not both in the library and pushed", name);
     } else if (is_in_library) {
       reject("{} is a module of the library", name);
     }
@@ -127,12 +141,16 @@ Task<Program> PushService::check(const Asker& asker, const Push& request) {
   }
   if (names.empty()) reject("there is no module to push");
   check_limits(program);
+  if (request.cabal().ByteSizeLong() * names.size() > kMaxSourceBytes)
+    refuse("the Cabal file's lists are too long");
   if (request.version() == 0) {
+    co_await modules_.catch_up();
     co_await modules_.resolve(prepare);
+    check_imports_of_push(modules_.records(), asker.user, request, program);
   } else if (!request.imports().empty()) {
     co_await modules_.catch_up();
     for (const ModuleVersion& import : request.imports()) {
-      *program.add_sources() = modules_.load(import.module(), import.version()).source();
+      *program.add_sources() = modules_.records().load(import.module(), import.version()).source();
       check_limits(program);
     }
   }
@@ -154,10 +172,12 @@ Task<Reply> PushService::reserve(const std::vector<ModuleRecord>& modules) {
   std::vector<ModuleRecord> unchanged;
   for (const ModuleRecord& module : modules) {
     const std::string& name = module.version().module();
-    const ModuleRecord newest = modules_.newest(name).value_or(ModuleRecord());
+    const ModuleRecord newest = modules_.records().newest(name).value_or(ModuleRecord());
     lowest.push_back(newest.version().version() + 1);
-    // Pushing the newest version again makes no new one, unless an earlier push may yet land above it.
+    // Pushing the newest version again makes no new one, unless an earlier push may yet land above it, or a
+    // hidden module may have taken its place.
     if (content_of(newest) == content_of(module) &&
+        !PackageRules(modules_.records()).possible_heir(newest, name) &&
         (co_await read_number(name, lowest.back())).records.empty())
       unchanged.push_back(newest);
   }
@@ -165,7 +185,7 @@ Task<Reply> PushService::reserve(const std::vector<ModuleRecord>& modules) {
   if (unchanged.size() == modules.size()) {
     for (const ModuleRecord& module : unchanged) {
       co_await quorum_.write(record_of(module));
-      *reply.add_modules() = module.version();
+      add_published(reply, module);
     }
     co_return reply;
   }
@@ -245,7 +265,7 @@ Task<Reply> PushService::publish(const net::Identity& identity, const std::vecto
   }
   Reply reply;
   for (const ModuleRecord& module : modules) {
-    *reply.add_modules() = module.version();
+    add_published(reply, module);
     if (co_await conclude(module, content_of(module))) continue;
     reply.clear_modules();
     break;

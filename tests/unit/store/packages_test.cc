@@ -1,7 +1,8 @@
-// Packages that are pushed again and again.
-#include <gtest/gtest.h>
+// Packages that are pushed again and again, at once, late, or by an earlier release.
+#include <gmock/gmock.h>
 
-#include "unit/store/wiretap.h"
+#include "store/services/module_records.h"
+#include "unit/store/data_world.h"
 
 namespace lazuli::store {
 namespace {
@@ -32,6 +33,107 @@ TEST(Packages, AnImportReadsAFewRecordsForEachModuleHoweverOftenItWasPushed) {
   ASSERT_EQ(resolved.sources_size(), kModules + 1);
   for (int i = 1; i < resolved.sources_size(); ++i)
     EXPECT_EQ(resolved.sources(i).text(), std::to_string(kPushes));
+}
+
+using testing::HasSubstr;
+
+class NamedPackages : public testing::Test {
+ protected:
+  static Task<> pushing(Session& session, std::string name, std::vector<std::string> modules,
+                        std::string import = "Prelude") {
+    Program package;
+    for (const std::string& module : modules)
+      (*package.add_sources() = source_of(module, "new")).add_imports(import);
+    CabalFile cabal;
+    cabal.set_name(name);
+    co_await session.push(package, "", !name.empty(), cabal);
+  }
+  void push(std::string name, std::vector<std::string> modules, std::string import = "Prelude") {
+    world.run(world.admin(),
+              pushing(*world.admin().session, std::move(name), std::move(modules), std::move(import)));
+  }
+  // As version 3 of the database has it.
+  void plant_push(const std::vector<std::string>& modules, uint64_t version,
+                  const std::string& owner = "operator") {
+    for (const std::string& name : modules) {
+      ModuleRecord module;
+      module.mutable_version()->set_module(name);
+      module.mutable_version()->set_version(version);
+      module.mutable_version()->set_owner(owner);
+      *module.mutable_source() = source_of(name, std::to_string(version));
+      module.mutable_source()->set_version(version);
+      module.mutable_imports();
+      module.set_package(modules[0]);
+      module.mutable_package_modules()->Assign(modules.begin(), modules.end());
+      plant(world, make_record(key_in_package(name, version), version, module.SerializeAsString()));
+    }
+  }
+  std::string importing(const std::string& module, const Versions& pins = {}) {
+    Program program = Toy{}.submission().program;
+    program.mutable_sources(0)->add_imports(module);
+    return exit_of([&] { world.run(world.admin(), world.admin().session->resolve(program, pins, nullptr)); });
+  }
+
+  DataWorld world{1, 0};
+};
+
+TEST_F(NamedPackages, OfTwoPushesAtOnceThatShareNoModuleOneIsTheLater) {
+  const std::array clients{world.connect_only_to(0), world.connect_only_to(1)};
+  for (Duration delay{}; delay < 100ms; delay += 5ms) {
+    const std::string suffix = std::to_string(delay.count());
+    world.spawn(clients[0], pushing(*clients[0].session, "p", {"A" + suffix}));
+    world.network.run_for(delay);
+    world.spawn(clients[1], pushing(*clients[1].session, "p", {"B" + suffix}));
+    world.network.run_for(10s);
+    ASSERT_THAT((std::array{importing("A" + suffix), importing("B" + suffix)}),
+                testing::UnorderedElementsAre("0", HasSubstr("is stale")));
+  }
+}
+
+TEST_F(NamedPackages, APushThatWasGivenUpDoesNotLandOverALaterOneOfOtherModules) {
+  std::optional<Request> second_step;
+  tap_requests(world, [&](const net::Address&, const net::Message&, const Request& request) {
+    if (request.push().version() != 0) second_step = request;
+    return request.push().version() == 0;
+  });
+  const World::User gone = world.connect();
+  world.spawn(gone, pushing(*gone.session, "p", {"A"}));
+  world.network.run_for(1s);
+  world.network.crash(gone.address);
+  world.network.set_tap(nullptr);
+  push("p", {"p:A", "B"});
+  ask(world, second_step.value());
+  EXPECT_EQ(importing("B"), "0");
+  EXPECT_THAT(importing("A", {{"A", 1}}), HasSubstr("no such module"));
+}
+
+TEST_F(NamedPackages, AnOldModuleThatItsOwnerMayHaveHiddenIsRefusedUntilItIsPushedAgain) {
+  plant_push({"A"}, 1);
+  plant_push({"B"}, 1);
+  plant_push({"C"}, 1, "ada");
+  EXPECT_EQ(importing("A"), "0");
+  push("p", {"p:A", "p:C", "P"});
+  plant_push({"q:B", "Q"}, 1);
+  for (const char* name : {"A", "B"}) {
+    EXPECT_THAT(importing(name), HasSubstr("cannot tell"));
+    EXPECT_EQ(importing(name, {{name, 1}}), "0");
+    push("", {name});
+  }
+  for (const char* name : {"A", "B", "C", "Q"}) EXPECT_EQ(importing(name), "0");
+}
+
+TEST_F(NamedPackages, AnOldRecordHasTheNameInItsHiddenModules) {
+  plant_push({"p:Inner", "A"}, 5);
+  EXPECT_EQ(importing("A"), "0");
+  push("p", {"B"});
+  EXPECT_THAT(importing("A"), HasSubstr("is stale"));
+}
+
+TEST_F(NamedPackages, APushDoesNotGuessWhichOfTwoOldPackagesItNeeds) {
+  plant_push({"Globe", "Datum"}, 1);
+  push("charts", {"Chart"}, "Datum");
+  plant_push({"Survey", "Datum"}, 2);
+  EXPECT_THAT(exit_of([&] { push("charts", {"Chart"}, "Datum"); }), HasSubstr("cannot tell"));
 }
 
 }  // namespace

@@ -1,0 +1,28 @@
+// What a version's record says of the package that it came with. Thread-safe.
+//
+// A push has a package's name if it had a Cabal file. Records from before version 4 of the database do not
+// say whether it had. They give the name only as a part of a hidden module's.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "store/records.pb.h"
+
+namespace lazuli::store {
+
+// Empty if it has none, or if that is not known.
+std::string package_name(const ModuleRecord& module);
+inline bool is_package_known(const ModuleRecord& module) {
+  return module.has_cabal() || !package_name(module).empty();
+}
+
+// All that its package had then, exposed or hidden. None for a module of no package.
+std::set<std::string> siblings_of(const ModuleRecord& module);
+
+// For two versions of one module. Unless `other` stands for the package of `one`, this says what it was
+// pushed with, for a message.
+std::optional<std::string> as_other_package(const ModuleRecord& other, const ModuleRecord& one);
+
+}  // namespace lazuli::store
