@@ -17,4 +17,17 @@ The first fix asked only that the result be allocated after the inner thunk had 
 
 **Test.** `Laziness.AThunkThatOnlyFindsATreeIsNotItsRecipe`. Without the fix, most of its runs end in `<<loop>>`.
 
-**Not settled.** A piece of a region that is decoded during a thunk is credited to that thunk too. The tester got no loop from that in about 400 jobs.
+## So did one that found it in a region
+
+The fix's tester suspected it, and got no loop in about 400 jobs. The simulator then showed it.
+
+**How it showed.** One node was killed, and the job failed for good with `<<loop>>`.
+
+**Cause.** A piece of a region that is decoded into the nursery was credited to the thunk that had entered its reference. If other thunks of that code grow trees, it became the piece's recipe.
+A piece travels as a mention, so the recipe was sent only once the region's home had died. A finding enters the nursery in the same way. A bale does not: it is rebuilt in the old space.
+
+**Fix.** Whatever the runtime allocates during a call belongs to nobody. That is in `handle_call`, which every call passes, so no list of the ways in is needed.
+
+**Cost.** A comparison in each call of the runtime. A thunk whose value is a bare array, or bytes, is no recipe.
+
+**Test.** `Laziness.NorIsOneThatFindsItInARegion`. Without the fix, six of its nine runs end in `<<loop>>`.

@@ -129,6 +129,7 @@ Reply handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b) noexcept 
   try {
     const std::optional<uint64_t> result = machine.serve(self, call, a, b);
     if (!result) return {};
+    if (self.is_sampled && machine.heap_.top() != hp) machine.sampler_->on_arrival(hp, machine.heap_.top());
     if (machine.heap_.needs_collection()) self.request_yield();
     return {machine.heap_.top(), *result};
   } catch (const heap::OutOfMemory& error) {

@@ -19,6 +19,9 @@ class Sampler {
   virtual void on_entry(Value thunk, Header header, const uint64_t* hp) = 0;
   // The thunk may have been entered in an earlier run.
   virtual void on_update(Value thunk, Value result, const uint64_t* hp) = 0;
+  // The runtime has put these objects into the nursery, during a call that is just ending. They may be old
+  // values that have only now arrived.
+  virtual void on_arrival(const uint64_t* /*first_object*/, const uint64_t* /*hp*/) {}
   // The innermost thunk has made something of which all nodes should share one.
   virtual void on_unrepeatable() {}
   virtual void end_run() = 0;

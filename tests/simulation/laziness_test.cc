@@ -53,6 +53,28 @@ TEST(Laziness, AThunkThatOnlyFindsATreeIsNotItsRecipe) {
   }
 }
 
+// Once its region's home has died, a decoded piece travels like any other tree.
+TEST(Laziness, NorIsOneThatFindsItInARegion) {
+  spdlog::set_level(spdlog::level::off);
+  const Program program =
+      Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/Arrivals.hs", {"6", "3", "1"});
+  for (const uint64_t sent : {1, 4, 8}) {
+    for (const size_t victim : {1, 2, 3}) {
+      Cluster cluster(
+          1, {.nodes = 4, .settings = {.packet_bytes = 256, .safe_points_per_run = 500}, .slice = 100us},
+          program);
+      cluster.submit({});
+      cluster.run_until_answered(kNever, [&] {
+        const auto heaps = cluster.heaps(cluster.root().value_or(0));
+        return !heaps.empty() && heaps.front()->counters().trees_sent >= sent;
+      });
+      cluster.network().crash(cluster.address((cluster.root().value_or(0) + victim) % 4));
+      ASSERT_TRUE(cluster.run_until_answered(cluster.network().now() + 1h));
+      EXPECT_EQ(cluster.answer(), program.evaluate()) << sent << ", " << victim;
+    }
+  }
+}
+
 TEST(Laziness, RowsWithoutARecipeTravelTogether) {
   const store::Stats stats = run("begun", 100);
   EXPECT_GT(store::counter(stats, "thunks_copied"), 30'000);

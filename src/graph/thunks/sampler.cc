@@ -144,6 +144,14 @@ void Sampler::end_event(Watch& watch, const uint64_t* hp) {
   watch.last_event = clock();
 }
 
+void Sampler::on_arrival(const uint64_t* first_object, const uint64_t* hp) {
+  Watch& watch = own();
+  while (!watch.stretches.empty() && watch.stretches.back().first_object >= first_object)
+    watch.stretches.pop_back();
+  watch.stretches.push_back({first_object, 0});
+  watch.stretches.push_back({hp, watch.frames.back().maker});
+}
+
 // The nearest that is still under way.
 uint32_t Sampler::maker_of(Watch& watch, Value object, const uint64_t* hp) {
   const uint64_t* const address = object.object();

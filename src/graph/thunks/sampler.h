@@ -2,7 +2,8 @@
 // own state, and they all report to one Costs.
 //
 // Nothing moves during a run, and the nursery fills in order, so a thunk's address says which evaluation made
-// it. An evaluation's time is charged to the nearest of its makers that is still under way.
+// it. An evaluation's time is charged to the nearest of its makers that is still under way. Only what its
+// own code allocates is an evaluation's work: what the runtime does may be a piece of a region, or a finding.
 //
 // Watching costs about 100 ns a thunk. An evaluator may spend a small share of its time on that, and a little
 // more whenever a code has yet to be judged.
@@ -99,6 +100,7 @@ class Sampler : private machine::Sampler, private heap::Roots {
   bool begin_run(machine::TaskId task, const uint64_t* hp) override;
   void on_entry(Value thunk, Header header, const uint64_t* hp) override;
   void on_update(Value thunk, Value result, const uint64_t* hp) override;
+  void on_arrival(const uint64_t* first_object, const uint64_t* hp) override;
   void on_unrepeatable() override { own().frames.back().has_sparked = true; }
   void end_run() override;
   void after_run(machine::TaskId task, bool has_yielded) override;
