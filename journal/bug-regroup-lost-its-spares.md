@@ -14,3 +14,6 @@ Four such kills, two at 128M and two at 1G, were then repaired from spares.
 **Cost.** The spares of a round's input take their room until the round ends, as the manual says. A full maker spills what those recipes pin, and does not free it.
 
 **Test.** `Tables.AFullMakerRepairsALostShard`, which fails without either change.
+
+**A lead that was no bug.** Only the maker has the lease, so a lost target that a thief has taken cannot ask for its spare. But a thief gets only a loan that was never answered, and so a target of the round under way,
+whose input is kept. Asking through the maker was built and taken out: of 178 such requests, in 600 seeds of `tables` and 24 kills of `regroup`, none found a spare.
