@@ -192,9 +192,10 @@ class TypeStore::Walk {
 
   // For a part of what `whole` is being linked to.
   void lift(Type* part, const Type* whole) const {
-    part->reach = is_outer(whole) ? std::max(part->reach, std::min(part->level, store_.assuming_))
-                                  : std::min(reach_of(part), whole->reach);
+    const uint32_t reach = is_outer(whole) ? std::max(part->reach, std::min(part->level, store_.assuming_))
+                                           : std::min(reach_of(part), reach_of(whole));
     part->level = std::min(part->level, whole->level);
+    part->reach = reach > part->level ? reach : 0;
   }
 
   void link_for_now(Type* variable, Type* type, bool is_assumed) {
