@@ -14,6 +14,9 @@ data Lexeme = Char Char | String String | Punc String | Ident String | Symbol St
 -- | A radix and digits, or the digits on each side of the point and an exponent.
 data Number = MkNumber Int [Int] | MkDecimal [Int] (Maybe [Int]) (Maybe Integer) deriving (Eq, Show)
 
+instance Read Lexeme where
+  readPrec = lexP
+
 numeral :: String -> Number
 numeral ('0' : 'x' : digits) = MkNumber 16 (map digitToInt digits)
 numeral ('0' : 'o' : digits) = MkNumber 8 (map digitToInt digits)

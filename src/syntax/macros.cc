@@ -65,7 +65,7 @@ std::string machine_header() {
        {8, "HSDOUBLE HSINT HSWORD HSPTR HSFUNPTR HSSTABLEPTR"}});
   std::string text =
       "#define WORD_SIZE_IN_BITS 64\n#define WORD_SIZE_IN_BITS_FLOAT 64.0\n"
-      "#define TAG_BITS 3\n#define TAG_MASK 7\n";
+      "#define TAG_BITS 3\n#define TAG_MASK 7\n#define HAVE_LONG_LONG 1\n";
   for (const auto& [bytes, types] : kBySize) {
     for (const std::string& type : std::vector<std::string>(absl::StrSplit(types, ' ')))
       text += fmt::format("#define SIZEOF_{0} {1}\n#define ALIGNMENT_{0} {1}\n", type, bytes);

@@ -10,7 +10,7 @@ main :: IO ()
 main = do
 #if DEBUG
   putStrLn "debugging"
-#elif TWICE(N) > 15 && NEW && linux_HOST_OS && WORD_SIZE_IN_BITS == 64 && defined(NAME) /* a comment
+#elif TWICE(N) > 15 && NEW && linux_HOST_OS && WORD_SIZE_IN_BITS == 64 && HAVE_LONG_LONG && defined(NAME) /* a comment
   over two lines */
   print (TWICE(N), NAME, __GLASGOW_HASKELL__)
 #else -- it isn't
