@@ -20,4 +20,4 @@ If that list is filtered from one that cannot fuse, such as `tail scores`, the a
 
 **Way round.** Mark the list that the action reads `NOINLINE`.
 
-**Tests.** `test_user_29_*` and `test_user_54_*` in `tests/cluster/open/test_compiler_costs.py` are expected to fail. `test_user_51_*` and `test_user_53_*` in `tests/programs/test_sharing.py` hold the next attempt to constant memory.
+**Tests.** `test_a_named_list_that*` and `test_a_repeated_action*` in `tests/cluster/open/test_compiler_costs.py` are expected to fail. GHC runs the second in 2 MB. `test_a_repeated_action*` and `test_a_long_list_that*` in `tests/programs/test_sharing.py` hold the next attempt to constant memory.

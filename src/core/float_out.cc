@@ -10,6 +10,7 @@
 // floats, if it gives a number, which cannot leak. A loop's last call stays, since it runs once anyway.
 
 #include "core/dependencies.h"
+#include "core/fused_readers.h"
 #include "core/long_work.h"
 #include "core/passes.h"
 #include "core/plain_lists.h"
@@ -50,6 +51,13 @@ class Floater {
       floor_ = value->kind == Kind::Lam && repeats(value, nullptr) ? 0 : 1;
       if (stage_ == Stage::Early) note_folded_lists(value);
       plan(value, floor_, floor_);
+      // GHC floats an invariant reader together with its list, and so makes that only once.
+      for (const Var* list : std::exchange(left_to_fuse_, {})) {
+        const Var* stage = fused_[list].stage;
+        const Level lowest = known_[list].lowest;
+        if (feeds_invariant_[list] || (stage != nullptr && known_[stage].lowest <= lowest))
+          float_binding(list);
+      }
       floated_.assign(floor_ + 1, {});
       if (value->kind == Kind::Lam) {
         move_in_lambda(value, nullptr);
@@ -93,6 +101,7 @@ class Floater {
   }
 
   void note_folded_lists(const Expr* expr) {
+    for (const Reading& reading : fused_readings(expr)) fused_[reading.list] = reading;
     for_each_node(expr, [&](const Expr* node) {
       if (node->kind != Kind::App || head_of(node) == nullptr || !known_[head_of(node)].folds_list) return;
       for (const Expr* arg : node->args) {
@@ -105,11 +114,17 @@ class Floater {
   // one.
   bool is_better_remade(const Var* var, const Expr* value) {
     if (var->usage.count != 1 || var->usage.is_repeated) return false;
-    if (plain_.is_plain(var, value)) return true;
-    if (!work_.makes_list(value)) return false;
+    if (plain_.is_plain(var, value, PlainLists::Reader::Any)) return true;
+    if (!work_.makes_list(value)) {
+      if (fused_[var].list == nullptr || !plain_.is_plain(var, value, PlainLists::Reader::FusedByGhc))
+        return false;
+      left_to_fuse_.push_back(var);
+      return true;
+    }
     bool has_costly_items = false;
     for_each_node(value, [&](const Expr* node) {
       if (node->kind != Kind::Var) return;
+      feeds_invariant_[node->var] = true;
       const Known& known = known_[node->var];
       has_costly_items |=
           node->var->is_global
@@ -300,6 +315,9 @@ class Floater {
   VarTable<Known> known_;
   VarTable<bool> is_number_;
   VarTable<bool> is_folded_;
+  VarTable<Reading> fused_;
+  VarTable<bool> feeds_invariant_;
+  std::vector<const Var*> left_to_fuse_;
   Level floor_ = 0;  // Level 0 is the top. Nothing leaves a constant for it, to live as long as the job.
   std::vector<std::vector<Binding>> floated_;  // By the level that they go to.
 };

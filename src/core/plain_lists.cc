@@ -1,5 +1,6 @@
 #include "core/plain_lists.h"
 
+#include <initializer_list>
 #include <string_view>
 
 #include "core/traverse.h"
@@ -12,9 +13,19 @@ constexpr int kMostSteps = 2000;
 // Stands for an argument that has been found to be plain.
 constexpr const Expr* kPlain = nullptr;
 
-bool is_range(std::string_view name) {
-  return name.starts_with("Lazuli.Enum.Enum.Int.enumFrom") ||
-         name.starts_with("Lazuli.Enum.Enum.Char.enumFrom");
+bool starts_with_any(std::string_view name, std::initializer_list<std::string_view> starts) {
+  return std::ranges::any_of(starts, [&](std::string_view start) { return name.starts_with(start); });
+}
+
+bool is_range(std::string_view name, bool admits_integers) {
+  return starts_with_any(name, {"Lazuli.Enum.Enum.Int.enumFrom", "Lazuli.Enum.Enum.Char.enumFrom"}) ||
+         (admits_integers && name.starts_with("Lazuli.Enum.Enum.Integer.enumFrom"));
+}
+
+bool is_integer_method(const Var* var) {
+  return var->is_global && var->is_library &&
+         starts_with_any(var->name, {"Lazuli.Num.Num.Integer.", "Lazuli.Ord.Eq.Integer.",
+                                     "Lazuli.Ord.Ord.Integer.", "Lazuli.Real.Integral.Integer."});
 }
 
 }  // namespace
@@ -23,8 +34,9 @@ PlainLists::PlainLists(const Program& program, LongWork& work) : work_(work) {
   for (const auto& [var, value] : program.globals) globals_[var] = value;
 }
 
-bool PlainLists::is_plain(const Var* name, const Expr* list) {
+bool PlainLists::is_plain(const Var* name, const Expr* list, Reader reader) {
   if (is_part_[name]) return true;
+  reader_ = reader;
   locals_.clear();
   parts_.clear();
   note_floatable(list);
@@ -57,12 +69,14 @@ bool PlainLists::gives_one(const Expr* function, Arguments arguments) {
   if (function->kind != Kind::Var) return false;
   if (function->var->is_global && function->var->is_library)
     return library_gives_one(function->var->name, arguments);
+  if (reader_ == Reader::FusedByGhc && function->var->inlining == Inlining::Never) return false;
   const Expr* value = definition(function->var, arguments.size(), /*is_list=*/true);
   return value != nullptr && gives_one(value, std::move(arguments));
 }
 
 bool PlainLists::library_gives_one(std::string_view name, const Arguments& arguments) {
-  if (is_range(name))
+  const bool is_fused = reader_ == Reader::FusedByGhc;
+  if (is_range(name, is_fused))
     return std::ranges::all_of(arguments, [&](const Expr* each) { return is_arithmetic(each, 0); });
   const auto is = [&](std::string_view function, size_t count) {
     return name == function && arguments.size() == count;
@@ -71,7 +85,8 @@ bool PlainLists::library_gives_one(std::string_view name, const Arguments& argum
   if (is("Lazuli.Base..", 3))
     return gives_one(arguments[1], {arguments[2]}) && gives_one(arguments[0], {kPlain});
   if (is("Lazuli.List.iterate", 2)) return is_arithmetic(arguments[0], 1) && is_arithmetic(arguments[1], 0);
-  const bool is_step = is("Lazuli.List.init", 1) || is("Lazuli.List.tail", 1) ||
+  const bool is_step = (is_fused ? is("Lazuli.List.filter", 2) && is_arithmetic(arguments[0], 1)
+                                 : is("Lazuli.List.init", 1) || is("Lazuli.List.tail", 1)) ||
                        (is("Lazuli.List.take", 2) && is_arithmetic(arguments[0], 0)) ||
                        (is("Lazuli.List.map", 2) && is_arithmetic(arguments[0], 1));
   return is_step && gives_one(arguments.back(), {});
@@ -85,6 +100,7 @@ bool PlainLists::is_arithmetic(const Expr* expr, size_t arguments) {
     return false;
   switch (expr->kind) {
     case Kind::Var: {
+      if (reader_ == Reader::FusedByGhc && is_integer_method(expr->var)) return true;
       const Expr* value = definition(expr->var, arguments, /*is_list=*/false);
       return value != nullptr ? is_arithmetic(value, arguments) : arguments == 0;
     }

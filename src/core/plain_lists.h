@@ -11,12 +11,17 @@ namespace lazuli::core {
 
 // Such a list is a range or an `iterate`, under any of `map`, `take`, `init` and `tail`. Nothing in it skips
 // items, as `filter` does, so making it again slows a reader only by a constant factor.
+//
+// For a reader that GHC fuses, a list may have `filter` and arithmetic on Integers in place of `init` and
+// `tail`. GHC makes that again too, so a program can count on its taking no memory.
 class PlainLists {
  public:
+  enum class Reader : uint8_t { Any, FusedByGhc };
+
   PlainLists(const Program& program, LongWork& work);
 
   // Also true of the functions and lists that one was found to be made of.
-  bool is_plain(const Var* name, const Expr* list);
+  bool is_plain(const Var* name, const Expr* list, Reader reader);
 
  private:
   using Arguments = std::vector<const Expr*>;
@@ -40,6 +45,7 @@ class PlainLists {
   absl::flat_hash_map<const Var*, Local> locals_;
   std::vector<const Var*> parts_;
   VarTable<bool> is_part_;
+  Reader reader_ = Reader::Any;
   int steps_left_ = 0;  // Also ends the walk through a recursive function.
 };
 

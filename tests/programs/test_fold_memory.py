@@ -104,6 +104,21 @@ main = do
     assert in_little_memory(tmp_path, program, b"") == "6000000\n6000000"
 
 
+@pytest.mark.parametrize("items, count", [
+    ("filter odd . map (* 3) $ [1 .. 2 * n]", "length [x | x <- {}, x /= i]"),
+    ("take n . iterate (+ 1) $ (1 :: Integer)", "length [x | x <- {}, x /= i]"),
+    ("odds n", "length . filter (/= i) $ {}"),
+    ("odds (toInteger n)", "sum (map (signum . subtract i) ({}))")])
+def test_a_composed_list_that_a_loop_folds_is_not_kept(tmp_path, items, count):
+    program = f"""
+odds n = filter odd [1 .. 2 * n]
+main = do
+  n <- (\\text -> 6000000 + length text) <$> getContents
+  mapM_ (\\i -> print ({count.format(items)})) [0, -1]
+"""
+    assert in_little_memory(tmp_path, program, b"") == "6000000\n6000000"
+
+
 def test_st_makes_a_vector_in_place(tmp_path):
     program = VECTORS + "main = readLn >>= \\n -> print (U.sum (runST (U.generateM n (return . signum))))\n"
     assert in_little_memory(tmp_path, program, b"7000000") == "6999999"

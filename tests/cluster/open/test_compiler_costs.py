@@ -50,15 +50,3 @@ main = do
 """)
     done = subprocess.run([LAZULI, "eval", "--memory", "64M", source], input=b"", capture_output=True, timeout=120)
     assert done.stdout == b"63\n63\n"
-
-
-@known_bug("the list floats out of the loop, and is kept")
-@pytest.mark.parametrize("items", ["filter odd . map (* 3) $ [1 .. 2 * n]", "take n . iterate (+ 1) $ (1 :: Integer)"])
-def test_a_composed_list_that_a_loop_folds_is_not_kept(program, items):
-    source = program(f"""
-main = do
-  n <- (\\text -> 6000000 + length text) <$> getContents
-  mapM_ (\\i -> print (length [x | x <- {items}, x /= i])) [0, -1]
-""")
-    done = subprocess.run([LAZULI, "eval", "--memory", "64M", source], input=b"", capture_output=True, timeout=120)
-    assert done.stdout == b"6000000\n" * 2
