@@ -1,9 +1,51 @@
 #include "store/library_names.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <array>
 
 namespace lazuli::store {
+namespace {
+
+// With the starts of their modules' names. The first that fits counts, and all others are of `base`.
+constexpr auto kHomes = std::to_array<std::pair<std::string_view, const char*>>({
+    {"", "Control.Parallel.Memo Control.Parallel.Search Control.Parallel.Table"},
+    {"array", "Data.Array"},
+    {"binary", "Data.Binary"},
+    {"bytestring", "Data.ByteString"},
+    {"containers",
+     "Data.Containers Data.Graph Data.IntMap Data.IntSet Data.Map Data.Sequence Data.Set Data.Tree"},
+    {"deepseq", "Control.DeepSeq"},
+    {"hashable", "Data.Hashable"},
+    {"MemoTrie", "Data.MemoTrie"},
+    {"parallel", "Control.Parallel Control.Seq"},
+    {"primitive", "Control.Monad.Primitive"},
+    {"random", "System.Random"},
+    {"text", "Data.Text"},
+    {"unordered-containers", "Data.HashMap Data.HashSet"},
+    {"vector", "Data.Vector"},
+    {"transformers", "Control.Monad.Trans."},
+    {"mtl",
+     "Control.Monad.Cont Control.Monad.Error Control.Monad.Except Control.Monad.Identity Control.Monad.RWS "
+     "Control.Monad.Reader Control.Monad.State Control.Monad.Trans Control.Monad.Writer"},
+});
+
+}  // namespace
+
+std::string_view home_package(std::string_view module) {
+  for (const auto& [package, starts] : kHomes) {
+    const std::vector<std::string> each = absl::StrSplit(starts, ' ');
+    if (std::ranges::any_of(each, [&](const std::string& start) { return module.starts_with(start); }))
+      return package;
+  }
+  return "base";
+}
+
+bool is_home_package(std::string_view package) {
+  return package == "base" ||
+         std::ranges::any_of(kHomes, [&](const auto& home) { return home.first == package; });
+}
 
 bool was_always_in_library(std::string_view module) {
   static constexpr auto kFirstRelease = std::to_array<std::string_view>({"Control.Applicative",

@@ -12,6 +12,10 @@ namespace lazuli::store {
 // If so, no release has let it be pushed.
 bool was_always_in_library(std::string_view module);
 
+// The package in which Cabal finds a module of the library. Empty for one that only Lazuli has.
+std::string_view home_package(std::string_view module);
+bool is_home_package(std::string_view package);
+
 // The version that retires a module.
 Source retirement_of(const std::string& module);
 inline bool is_retirement(const Source& source) {

@@ -30,7 +30,7 @@ class Reader {
     out_.lookup.package_folder = folder_;
     refuse_other_builds();
     read_packages();
-    refuse_project_settings(folder_, out_.package);
+    refuse_project_settings(folder_, out_.package, sections_.has_turned_flags);
     read_folders();
     read_options();
     out_.exposed = modules("exposed-modules");
@@ -86,7 +86,7 @@ class Reader {
     const std::string version =
         of_package("version", [](const std::string& text) { return !parse_version(text).empty(); });
     for (const CabalItem* field : named(sections_.library, "build-depends")) {
-      for (const auto& [name, is_met] : dependencies_of(*field)) {
+      for (const auto& [name, bounds] : dependencies_of(*field)) {
         if (name == out_.package || std::ranges::count(sections_.inner_libraries, name) > 0)
           unsupported(field->position, "a library that needs another library of its own package");
         out_.needs.push_back(name);

@@ -29,7 +29,8 @@ class Formula {
       if (accept(":")) one_or_set([&] { return !word().empty(); });
       if (at_end() || accept(",")) continue;
       const std::string_view ours = library_version(dependency.package);
-      dependency.is_met = is_in_range(parse_version(ours)) || ours.empty();
+      if (!is_in_range(parse_version(ours))) dependency.bounds = Bounds::Unmet;
+      if (ours.empty()) dependency.bounds = Bounds::Unknown;
       if (!at_end()) expect(",");
     }
     return all;

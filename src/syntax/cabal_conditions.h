@@ -13,9 +13,12 @@ namespace lazuli::syntax {
 // Of an `if` or an `elif`. It asks for every flag that is named, in lower case.
 bool condition_holds(const CabalItem& section, const std::function<bool(const std::string&)>& flag);
 
+// From the best to the worst. Only the versions of the packages that the library follows are known.
+enum class Bounds : uint8_t { Met, Unknown, Unmet };
+
 struct NeededPackage {
   std::string package;
-  bool is_met = true;  // False only if the library has the package, at a version outside the bounds.
+  Bounds bounds = Bounds::Met;
 };
 
 std::vector<NeededPackage> dependencies_of(const CabalItem& field);

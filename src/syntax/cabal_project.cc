@@ -12,7 +12,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-bool changes_code(const CabalItem& field, const std::string& package) {
+bool changes_code(const CabalItem& field, const std::string& package, bool has_turned_flags) {
   const auto words = [&](WordRule rule) { return split_words(field.text, rule, field.position); };
   if (field.name == "ghc-options") {
     GhcOptions options;
@@ -26,14 +26,16 @@ bool changes_code(const CabalItem& field, const std::string& package) {
       follows_package = word == package || word == "any." + package;
     }
   }
+  if (field.name == "allow-newer" || field.name == "allow-older") return has_turned_flags;
   return field.name == "flags" && !field.text.empty();
 }
 
-void check(const std::vector<CabalItem>& items, const std::string& package) {
+void check(const std::vector<CabalItem>& items, const std::string& package, bool has_turned_flags) {
   for (const CabalItem& item : items) {
-    if (item.is_field && changes_code(item, package))
+    if (item.is_field && changes_code(item, package, has_turned_flags))
       unsupported(item.position, "a project's setting that changes the code; move it to the Cabal file");
-    if (item.name != "package" || item.text == package || item.text == "*") check(item.inside, package);
+    if (item.name != "package" || item.text == package || item.text == "*")
+      check(item.inside, package, has_turned_flags);
   }
 }
 
@@ -47,14 +49,14 @@ fs::path project_folder(const fs::path& folder) {
 
 }  // namespace
 
-void refuse_project_settings(const fs::path& folder, const std::string& package) {
+void refuse_project_settings(const fs::path& folder, const std::string& package, bool has_turned_flags) {
   // A link to a package may stand in one project, and lead into another.
   for (const fs::path& project :
        std::set{project_folder(absolute(folder).lexically_normal()), project_folder(canonical(folder))}) {
     for (const char* name : {"cabal.project", "cabal.project.local", "cabal.project.freeze"}) {
       if (!exists(project / name)) continue;
       const SourceFile file = cabal_source(project / name, read_file(project / name, kMaxFileBytes));
-      check(read_cabal_items(file), package);
+      check(read_cabal_items(file), package, has_turned_flags);
     }
   }
 }

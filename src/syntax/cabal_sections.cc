@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <optional>
+#include <set>
 
 #include "base/error.h"
 #include "syntax/cabal_conditions.h"
@@ -35,10 +37,12 @@ void refuse_exposed_modules(const CabalItem& item) {
   std::ranges::for_each(item.inside, refuse_exposed_modules);
 }
 
-// Tests and benchmarks are built only on request.
-bool is_built_with_library(const CabalItem& item) {
-  return !item.is_field && (item.name == "executable" || item.name == "foreign-library" ||
-                            (item.name == "library" && !item.text.empty()));
+// Cabal leaves these out of its plan if it must, or is told to.
+bool is_optional(const CabalItem& item) { return item.name == "test-suite" || item.name == "benchmark"; }
+
+bool is_other_component(const CabalItem& item) {
+  return !item.is_field && (is_optional(item) || item.name == "executable" ||
+                            item.name == "foreign-library" || (item.name == "library" && !item.text.empty()));
 }
 
 class Selector {
@@ -53,22 +57,33 @@ class Selector {
     }
     for (; item != items.end(); ++item) add_top_level(*item);
     if (library_ == nullptr) throw Error("{}: there is no section `library`", file.name());
-    if (!choose_flags(true)) choose_flags(false);
+    std::vector<Plan> plans = best_plans(true);
+    if (plans.empty()) plans = best_plans(false);
     gather(*library_, false);
-    out_.library = std::move(fields_);
+    out_.library = plans.empty() ? fields_ : plans[0].library;
+    for (const Plan& plan : plans) require_same_library(plans[0], plan);
+    out_.has_turned_flags = out_.library != fields_;
     return std::move(out_);
   }
 
  private:
   struct Flag {
-    size_t place = 0;
+    const CabalItem* section = nullptr;
     bool by_default = true;
     bool is_manual = false;
     bool is_turned = false;
   };
 
+  // For one value of each flag.
+  struct Plan {
+    // What Cabal would do without if it could: turned flags, components left out, and bounds that may be
+    // unmet.
+    std::set<const CabalItem*> costs;
+    CabalFields library;
+  };
+
   void add_top_level(const CabalItem& item) {
-    if (is_built_with_library(item)) other_components_.push_back(&item);
+    if (is_other_component(item)) other_components_.push_back(&item);
     if (item.is_field) {
       if (std::ranges::count(kLibraryFields, item.name) > 0)
         fail(item.position, "this field is in no section: indent it");
@@ -80,7 +95,7 @@ class Selector {
       refuse_exposed_modules(item);
       if (!common_.emplace(name_of(item), &item).second) fail(item.position, "this name is taken");
     } else if (item.name == "flag") {
-      Flag flag{.place = item.position.offset};
+      Flag flag{.section = &item};
       for (const CabalItem& field : item.inside) {
         if (field.is_field && field.name == "default") flag.by_default = truth_of(field);
         if (field.is_field && field.name == "manual") flag.is_manual = truth_of(field);
@@ -99,23 +114,57 @@ class Selector {
                        [](const auto& entry) { return entry.second->is_turned = !entry.second->is_turned; });
   }
 
-  // As Cabal does, it tries the last flag's other value first. If nothing helps, all are back at their
-  // defaults. A flag can lift even the fixed bounds of another component, by keeping it from being built.
-  bool choose_flags(bool counts_fixed_bounds) {
-    const auto is_content = [&](const CabalItem* component) {
-      return gather(*component, counts_fixed_bounds) ||
-             std::ranges::any_of(named(fields_, "buildable"),
-                                 [](const CabalItem* field) { return !truth_of(*field); });
-    };
-    while (!gather(*library_, false) || !std::ranges::all_of(other_components_, is_content)) {
-      if (!next_flags()) return false;
-    }
-    return true;
+  // Which of them cabal-install finds depends on the order of its search, on its options and on what it can
+  // fetch. Afterwards all flags are at their defaults.
+  std::vector<Plan> best_plans(bool counts_fixed_bounds) {
+    std::vector<Plan> best;
+    do {
+      const std::optional<Plan> plan = present_plan(counts_fixed_bounds);
+      if (!plan) continue;
+      const std::set<const CabalItem*>& costs = plan->costs;
+      if (costs.empty()) return {*plan};
+      if (std::ranges::any_of(best,
+                              [&](const Plan& other) { return std::ranges::includes(costs, other.costs); }))
+        continue;
+      std::erase_if(best, [&](const Plan& other) { return std::ranges::includes(other.costs, costs); });
+      best.push_back(*plan);
+    } while (next_flags());
+    return best;
   }
 
-  // Returns whether its bounds are met. Fixed ones are those under no flag.
+  // A flag can lift even the fixed bounds of another component, by keeping it from being built.
+  std::optional<Plan> present_plan(bool counts_fixed_bounds) {
+    if (!gather(*library_, false)) return std::nullopt;
+    Plan plan{unknown_bounds_, fields_};
+    for (const CabalItem* component : other_components_) {
+      const bool is_met = gather(*component, counts_fixed_bounds);
+      if (std::ranges::any_of(named(fields_, "buildable"),
+                              [](const CabalItem* field) { return !truth_of(*field); }))
+        continue;
+      if (!is_met && !is_optional(*component)) return std::nullopt;
+      if (!is_met) plan.costs.insert(component);
+      plan.costs.merge(unknown_bounds_);
+    }
+    for (const auto& [place, flag] : free_flags_) {
+      if (flag->is_turned) plan.costs.insert(flag->section);
+    }
+    return plan;
+  }
+
+  void require_same_library(const Plan& one, const Plan& other) const {
+    if (one.library == other.library) return;
+    for (const auto& [place, flag] : free_flags_) {
+      if (one.costs.contains(flag->section) == other.costs.contains(flag->section)) continue;
+      fail(flag->section->position,
+           "bounds on versions could make Cabal give this flag either value, and build another library: "
+           "choose its `default`, and add `manual: True`");
+    }
+  }
+
+  // Returns false if a bound is unmet. Fixed ones are those under no flag.
   bool gather(const CabalItem& component, bool counts_fixed_bounds) {
     fields_.clear();
+    unknown_bounds_.clear();
     visited_bytes_ += sizeof component;
     is_met_ = true;
     add_fields(component, counts_fixed_bounds, 0);
@@ -159,8 +208,11 @@ class Selector {
     for (const CabalItem& item : section.inside) {
       if (!item.is_field) continue;
       fields_.push_back(&item);
-      if (counts_bounds && item.name == "build-depends")
-        is_met_ = std::ranges::all_of(dependencies_of(item), &NeededPackage::is_met) && is_met_;
+      if (!counts_bounds || item.name != "build-depends") continue;
+      for (const NeededPackage& needed : dependencies_of(item)) {
+        if (needed.bounds == Bounds::Unmet) is_met_ = false;
+        if (needed.bounds == Bounds::Unknown) unknown_bounds_.insert(&item);
+      }
     }
   }
 
@@ -196,7 +248,7 @@ class Selector {
     const auto found = flags_.find(name);
     if (found == flags_.end()) fail(position, "there is no section `flag {}`", name);
     Flag& flag = found->second;
-    if (!flag.is_manual) free_flags_[flag.place] = &flag;
+    if (!flag.is_manual) free_flags_[flag.section->position.offset] = &flag;
     return flag.by_default != flag.is_turned;
   }
 
@@ -210,6 +262,7 @@ class Selector {
   std::map<size_t, Flag*>
       free_flags_;  // By place: those that are not manual, and that a condition has named.
   bool is_met_ = true;
+  std::set<const CabalItem*> unknown_bounds_;  // Among `fields_`.
   size_t visited_bytes_ = 0;
 };
 

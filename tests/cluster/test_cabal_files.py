@@ -17,6 +17,8 @@ def giving(value, top=""):
 FOLDERS = {f"{name}/@.hs": giving(name) for name in ("right", "wrong")}
 TESTING = '{-# LANGUAGE CPP #-}\nmodule @ where\n#if %s\nv = "right"\n#else\nv = "wrong"\n#endif\n'
 INCLUDING = "{-# LANGUAGE CPP #-}\nmodule @ where\n#include %s\nv = V\n"
+NEEDS_NEW = "  if flag(new)\n    build-depends: base >= 4.16\n"
+FLAGGED = "flag new<\n" + LIBRARY + "  if flag(new)\n    cpp-options: -DNEW\n"
 HEADERS = {"i/c.h": '#define V "right"\n', "wrong/c.h": '#define V "wrong"\n'}
 
 
@@ -25,7 +27,7 @@ def choosing(condition, flags=""):
     return f"{flags}{LIBRARY}  if {condition}\n{branches}", FOLDERS
 
 
-def with_component(condition, fields="  if flag(new)\n    build-depends: base >= 4.16\n"):
+def with_component(condition, fields=NEEDS_NEW):
     return choosing(condition, f"flag new\nexecutable tool\n  main-is: tool.hs\n{fields}")
 
 
@@ -51,6 +53,12 @@ BUILT = {
         "!flag(new)", "  build-depends: base >= 4.16\n  if !flag(new)\n    buildable: False\n"),
     "an executable that is not built": with_component(
         "flag(new)", "  buildable: False\n  if flag(new)\n    build-depends: base >= 4.16\n"),
+    "a test that no flag can mend": choosing(
+        "flag(new)", "flag new\ntest-suite t\n  build-depends: base > 9, hspec > 2\n"),
+    "a test whose flag is not the library's": choosing("true", f"flag new\ntest-suite t\n{NEEDS_NEW}"),
+    "a manual flag with a bound on a pushed package": (
+        "flag new\n  manual: True\n" + LIBRARY + "  if flag(new)\n    build-depends: q >= 2\n"
+        "    hs-source-dirs: right\n", FOLDERS),
     "a lone CR": (LIBRARY + "  -- c\r  hs-source-dirs: right\n", FOLDERS),
     "headers": (
         LIBRARY + "  hs-source-dirs: a, wrong\n  include-dirs: i\n", HEADERS | {"a/@.hs": INCLUDING % '"c.h"'}),
@@ -70,6 +78,10 @@ BUILT = {
 # The line that must be named ends with a mark.
 REFUSED = {
     "a stray file": ("library\n  exposed-modules: @<\n  if true\n    hs-source-dirs: right\n", FOLDERS),
+    "a flag that a test may turn": (f"{FLAGGED}test-suite t\n{NEEDS_NEW}", {}),
+    "a flag that a benchmark may turn": (f"{FLAGGED}benchmark b\n{NEEDS_NEW}", {}),
+    "a flag that a pushed package's version may turn": (FLAGGED + "    build-depends: q >= 2\n", {}),
+    "either of two flags": (FLAGGED + "  if flag(other) && flag(new)\n    build-depends: base > 9\nflag other\n", {}),
     "a generated module": ("library\n  exposed-modules: @<\n", {"@.y": ""}),
     "a filter": (LIBRARY + "  ghc-options: -F -pgmF tool<\n", {}),
     "a plugin": (LIBRARY + "  ghc-options: -fplugin=Tool<\n", {}),
@@ -132,6 +144,13 @@ def test_the_nearest_project_above_the_package_counts(cluster, program, name):
     assert f"{name}:3:" in cluster.fails(1, "push", folder)
     program("packages: .\n", "p/cabal.project")
     cluster.ok("push", folder)
+
+
+def test_a_project_may_lift_bounds_unless_they_turn_a_flag(cluster, program):
+    project = {"cabal.project": "packages: .\nallow-newer: base\n"}
+    cluster.ok("push", write(program, HEAD + LIBRARY, {"@.hs": giving("top")} | project)[0])
+    text, files = BUILT["a flag that the bounds turn"]
+    assert "cabal.project:2:" in cluster.fails(1, "push", write(program, HEAD + text, files | project)[0])
 
 
 def test_a_package_for_hpack_is_not_taken_for_a_plain_folder(cluster, program):

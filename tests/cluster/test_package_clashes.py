@@ -197,3 +197,11 @@ def test_a_file_of_a_package_is_pushed_as_a_part_of_it(cluster, push, printing, 
     cluster.fails(1, "eval", printing("Oven"))
     cluster.ok("push", file.with_name("Lamp.hs"))
     assert cluster.ok("eval", printing("Lamp", "Flame")) == "[2,2]\n"
+
+
+def test_the_library_does_not_stand_in_for_another_package(cluster, package, program):
+    def dice(needs):
+        package("dice", needs=needs, Die=0)
+        return program("module Die where\nimport Data.List\nimport System.Random\n", "dice/Die.hs").parent
+    assert "could be of own-random" in cluster.fails(1, "push", dice("own-random"))
+    cluster.ok("push", dice("random, unused"))

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "store/library_names.h"
 #include "store/services/package_identity.h"
 #include "store/store_error.h"
 
@@ -62,6 +63,19 @@ class Dependencies {
              meant);
   }
 
+  // No package that has a seal exposes such a name.
+  void check_library_import(const Source& importer, const std::string& name) {
+    const std::string_view home = home_package(name);
+    if (home.empty() || std::ranges::count(cabal_.needs(), home) > 0) return;
+    for (const std::string& package : cabal_.needs()) {
+      if (is_home_package(package) || !records_.newest_ending_with(seal_of("", package)).empty()) continue;
+      reject(
+          "{0} imports {1}, which could be of {2}, but would be the library's: if that is meant, add {3} to "
+          "`build-depends`",
+          importer.file_name(), name, package, home);
+    }
+  }
+
  private:
   // Those that an import of the module may mean.
   std::set<std::string> packages_for(const std::string& module) {
@@ -102,8 +116,8 @@ class Dependencies {
 
 }  // namespace
 
-void check_imports_of_push(ModuleRecords& records, const std::string& user, const Push& push,
-                           const Program& program) {
+void check_imports_of_push(ModuleRecords& records, const Compiler& compiler, const std::string& user,
+                           const Push& push, const Program& program) {
   if (push.cabal().name().empty()) {
     if (push.sources_size() == 1 && !push.is_whole_package())
       refuse_loss_of_hidden_imports(records, push.sources(0));
@@ -115,6 +129,7 @@ void check_imports_of_push(ModuleRecords& records, const std::string& user, cons
   Dependencies dependencies(records, user, push.cabal());
   for (const Source& source : push.sources()) {
     for (const std::string& name : source.imports()) {
+      if (compiler.in_library(name)) dependencies.check_library_import(source, name);
       if (const auto taken = unchecked.extract(name))
         dependencies.check(source, records.load(name, taken.mapped()));
     }

@@ -146,7 +146,7 @@ Task<Program> PushService::check(const Asker& asker, const Push& request) {
   if (request.version() == 0) {
     co_await modules_.catch_up();
     co_await modules_.resolve(prepare);
-    check_imports_of_push(modules_.records(), asker.user, request, program);
+    check_imports_of_push(modules_.records(), code_.compiler(), asker.user, request, program);
   } else if (!request.imports().empty()) {
     co_await modules_.catch_up();
     for (const ModuleVersion& import : request.imports()) {
