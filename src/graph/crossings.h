@@ -60,8 +60,8 @@ class CrossingsWriter {
   // For each Remote that remains, in the order of their stand-ins. Throws Error if it is no placeholder.
   void add_import(Value remote);
 
-  // The nodes that have values for which this part has no recipe. Peer{} stands for a value that none has.
-  [[nodiscard]] std::vector<net::Peer> needs() const;
+  // Whether it could make every import again from its own recipes.
+  [[nodiscard]] bool is_self_sufficient() const;
   std::string finish();
 
  private:
@@ -85,7 +85,7 @@ class CrossingsWriter {
   std::vector<PeerId> peers_{kSelf};
   absl::flat_hash_map<PeerId, uint64_t> peer_numbers_{{kSelf, 0}};
   std::set<PeerId> readers_;
-  std::set<PeerId> needs_;
+  bool has_all_routes_ = true;
 };
 
 class CrossingsJoiner {

@@ -128,7 +128,7 @@ void CrossingsWriter::add_import(ImportRole role, Value route, PeerId exporter, 
   imports_.varint(route_number);
   write_peer(imports_, has_name ? exporter : kSelf);
   write_name(imports_, has_name ? name : ExportName{});
-  if (role != kConstantImport && route_number == 0) needs_.insert(exporter);
+  if (role != kConstantImport && route_number == 0) has_all_routes_ = false;
 }
 
 uint64_t CrossingsWriter::add_route(Value route) {
@@ -175,11 +175,9 @@ uint64_t CrossingsWriter::add_link(Value link) {
                 rest);
 }
 
-std::vector<net::Peer> CrossingsWriter::needs() const {
-  std::vector<net::Peer> peers;
-  for (const PeerId peer : needs_)
-    peers.push_back(peer == kNoPeer ? net::Peer{} : heap_.tables.links.peer(peer));
-  return peers;
+// A leased recipe is only the way to a spare, and no part has those.
+bool CrossingsWriter::is_self_sufficient() const {
+  return has_all_routes_ && !heap_.tables.routes.has_leases();
 }
 
 std::string CrossingsWriter::finish() {

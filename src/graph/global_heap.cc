@@ -80,6 +80,7 @@ struct GlobalHeap::Parts {
 
 void GlobalHeap::Parts::meet(PeerId peer) {
   tables.links.hear(peer);
+  tables.severances.on_contact(peer);
   tables.sampler.start();
   tables.costs.set_round_trip(tables.host.estimate(tables.links.peer(peer)).round_trip);
 }
@@ -88,6 +89,7 @@ void GlobalHeap::Parts::read_message(PeerId from, std::string_view bytes) {
   ByteReader in(bytes);
   check_version(in);
   tables.links.hear(from);
+  tables.severances.on_contact(from);
   if (!std::exchange(has_heard, true)) meet(from);
   std::string buffer;
   if (in.rest().starts_with(static_cast<char>(Item::Compressed)))
@@ -144,6 +146,10 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
       return;
     case Item::PieceTaken:
       return tables.links.on_piece_taken(from);
+    case Item::Severed:
+      return tables.severances.on_notice(in, from);
+    case Item::SeveranceNoted:
+      return tables.severances.on_answer(in, from);
     case Item::Compressed:
       break;
     case Item::Census:
@@ -341,6 +347,7 @@ void GlobalHeap::on_peer_lost(const net::Peer& peer) {
   if (id == kSelf) return;
   tables.links.suspect(id);
   tables.holds.release_all(id);
+  tables.severances.on_peer_lost(id);
   parts_->demands.on_peer_lost(id);
   parts_->exchange.on_peer_lost(id);
   parts_->fetcher.on_peer_lost(id);

@@ -41,6 +41,8 @@ enum class Item : uint8_t {
   Acknowledge,
   Piece,  // Of a large message.
   PieceTaken,
+  Severed,  // See repair/severances.h.
+  SeveranceNoted,
 };
 
 class Links {

@@ -17,6 +17,7 @@
 #include "graph/repair/dropped_inputs.h"
 #include "graph/repair/reruns.h"
 #include "graph/repair/routes.h"
+#include "graph/repair/severances.h"
 #include "graph/tables/directory.h"
 #include "graph/tables/holds.h"
 #include "graph/tables/placeholders.h"
@@ -87,6 +88,7 @@ struct Tables {
   Holds holds{directory};
   Routes routes{heap};
   Reruns reruns;
+  Severances severances{*this};
   DroppedInputs dropped_inputs;
   Placeholders placeholders{machine, links, counters};
   Copies copies{heap, placeholders};

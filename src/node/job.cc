@@ -113,7 +113,7 @@ void Job::on_message(net::Message message, Time now) {
 }
 
 void Job::on_peer_lost(const net::Peer& peer, Time now) {
-  ++own_counters_["peers_lost"];
+  if (tree_.roster().place_of(peer)) ++own_counters_["peers_lost"];
   forget(peer, now);
 }
 

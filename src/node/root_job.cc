@@ -378,7 +378,10 @@ uint64_t RootJob::crowded_bytes(const wire::Tally& tally) {
 bool RootJob::blame_recovery(wire::Tally& tally, bool is_hindered) {
   const Ending& ending = ending_.value();
   if (is_troubled(tally.stats())) {
-    const uint32_t troubles = ending.message == machine::kLoopMessage ? policy::kTroublesOfLoop : 1;
+    const bool is_doubt_borne_out = ending.kind == Ending::Kind::kLost && director_.is_in_doubt();
+    const uint32_t troubles = ending.message == machine::kLoopMessage ? policy::kTroublesOfLoop
+                              : is_doubt_borne_out                    ? policy::kTroublesOfLack
+                                                                      : 1;
     if (!is_hindered) tally.mutable_progress()->set_troubles(troubles);
     return start_again(tally);
   }

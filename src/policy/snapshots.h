@@ -9,9 +9,12 @@
 // snapshot alone. A snapshot that cannot be loaded is no trouble, and says nothing against any other.
 //
 // Note [Doubts]
-// The root's part may refer to a value that no part has, and that it has no recipe for. Mostly nothing will
-// need it, so the snapshot is committed, but as *doubtful*. The next one takes its place, so that the last
-// sound one stays. So it is with one that is on the nodes' disks because their shared folder fails.
+// A snapshot is *closed* if each value that its tasks can reach is in some part. While nothing fails, every
+// one is: a part has all that other nodes hold there, and every result that is not acknowledged. After a
+// death or a broken link it may not be, so the root checks that before each commit. A snapshot is *sound* if
+// it is closed, or if the root's part could make all the rest again. Any other is committed too, since mostly
+// nothing will need what it lacks, but as *doubtful*. The next one takes its place, so that the last sound
+// one stays. So it is with one that is on the nodes' disks because their shared folder fails.
 //
 // Note [Hindrances]
 // A snapshot is passed over at once only for *damage*, which is evidence that no node will ever load it. Want
@@ -33,6 +36,8 @@ namespace lazuli::policy {
 // What a run that ended in <<loop>> counts for. That is nearly always the program's, and every snapshot leads
 // to it.
 inline constexpr uint32_t kTroublesOfLoop = 3;
+// What a run from a doubtful snapshot counts for, if `main` needs a value that was lost.
+inline constexpr uint32_t kTroublesOfLack = 2;
 
 struct SnapshotCost {
   Duration evaluators{};  // What the slowest node's evaluators lost.

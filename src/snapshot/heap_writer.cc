@@ -71,6 +71,10 @@ void HeapWriter::visit(Value value) {
   if (header.is_blackhole()) {
     slabs_.cover(value.object()).mark(value.object(), header.words());
     keep_task(header.task());
+  } else if (machine::is_failure(value)) {
+    slabs_.cover(value.object()).mark(value.object(), header.words());
+    for (const Value field : value.pointers()) push(field);
+    has_loss_ = has_loss_ || machine::reason_of(value) == machine::Reason::Lost;
   } else if (machine::is_spilled(header)) {
     Slab& slab = slabs_.cover(value.object());
     if (slab.has(value.object())) return;

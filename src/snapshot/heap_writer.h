@@ -37,6 +37,8 @@ class HeapWriter {
   [[nodiscard]] std::span<const Value> remotes() const { return remotes_; }
   [[nodiscard]] bool has_task(machine::TaskId id) const { return tasks_.contains(id); }
   [[nodiscard]] bool has(Value value) const;
+  // Whether it has found a value that has failed as lost.
+  [[nodiscard]] bool has_loss() const { return has_loss_; }
 
   // After the last trace(). It must live until the output is finished. Returns the bytes that the objects and
   // stacks take in memory.
@@ -45,7 +47,7 @@ class HeapWriter {
  private:
   [[nodiscard]] Value settle(Value value) const;
   void push(Value value);
-  // For a Remote or a blackhole.
+  // For a Remote, a blackhole or a failure.
   void visit(Value value);
   bool keep_used_cells();
 
@@ -70,6 +72,7 @@ class HeapWriter {
   absl::flat_hash_map<uint64_t, Value> replaced_;
   absl::flat_hash_map<uint64_t, uint64_t> remote_numbers_;
   std::vector<Value> remotes_;
+  bool has_loss_ = false;
   std::vector<uint64_t> lots_;  // Of the cellar, by number.
   std::map<machine::TaskId, machine::SavedTask> tasks_;
   machine::Cells::Saved cells_;

@@ -117,7 +117,8 @@ class Marker {
       if (slab->has(object)) continue;
       __builtin_prefetch(object + kWordsAhead);
       const Header header{*object};
-      if (!value.is_evaluated() && (header.kind() == Kind::Remote || header.is_blackhole()))
+      if (!value.is_evaluated() &&
+          (header.kind() == Kind::Remote || header.kind() == Kind::Failure || header.is_blackhole()))
         left_.push_back(value);
       else if (pending.mark(*slab, object, header.words()))
         size = scan({&value.pointer(0), header.pointer_count()}, size, size < wide_size);

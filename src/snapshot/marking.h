@@ -7,8 +7,8 @@
 
 namespace lazuli::snapshot {
 
-// The roots must point into the heap. Links are skipped. It neither marks nor passes Remotes and blackholes,
-// whose meaning only one thread may look up, and returns those, with repeats.
+// The roots must point into the heap. Links are skipped. It neither marks nor passes Remotes, blackholes and
+// failures, whose meaning only one thread may look up, and returns those, with repeats.
 std::vector<Value> mark_from(std::vector<Value> roots, Slabs& slabs, size_t threads);
 
 }  // namespace lazuli::snapshot

@@ -1,6 +1,7 @@
 #include "snapshot/part.h"
 
 #include "code/loader.h"
+#include "graph/reliance.h"
 #include "snapshot/heap_loader.h"
 #include "snapshot/heap_writer.h"
 #include "snapshot/work.h"
@@ -16,6 +17,14 @@ std::string padding(size_t written_bytes, size_t plain_bytes) {
   const size_t bytes = 2048 + std::min(plain_bytes, (size_t{16} << 10) + plain_bytes / 2);
   std::string zeros(bytes - std::min(bytes, written_bytes), 0);
   return zeros;
+}
+
+wire::Summary summarise(const graph::Reliance& reliance, bool has_loss) {
+  wire::Summary summary;
+  summary.set_has_gap(reliance.has_gap() || has_loss);
+  for (const net::Peer& peer : reliance.sources()) summary.add_sources(peer.bytes());
+  for (const net::Peer& peer : reliance.deserted()) summary.add_deserted(peer.bytes());
+  return summary;
 }
 
 }  // namespace
@@ -46,6 +55,9 @@ wire::Summary write_part(const Run& run, const Extras& extras, Catalogue catalog
       },
       catalogue.tracts, run.threads());
   crossings.emplace(run.global_heap.innards(), [&](Value value) { return heap.keep(value); });
+  for (heap.trace(); keep_tasks(run.machine, run.scheduler, heap);) heap.trace();
+  // What only recipes reach is not needed while nothing else is missing.
+  wire::Summary summary = summarise({run.global_heap.innards().tables, heap.remotes()}, heap.has_loss());
   size_t imports = 0;
   do {
     for (heap.trace(); imports < heap.remotes().size(); heap.trace()) {
@@ -66,12 +78,11 @@ wire::Summary write_part(const Run& run, const Extras& extras, Catalogue catalog
   out.write_sized(extras.log);
   out.write_sized(work);
   out.write_sized(links);
-  wire::Summary summary;
   summary.set_heap_bytes(heap.write(out));
   out.finish();
   if (run.machine.counts_safe_points())
     sink(padding(written, summary.heap_bytes() + work.size() + links.size() + extras.log.size()));
-  for (const net::Peer& peer : crossings->needs()) summary.add_needs(peer.bytes());
+  summary.set_is_self_sufficient(crossings->is_self_sufficient() && !heap.has_loss());
   for (const auto& [epoch, bytes] : catalogue.file_bytes) {
     if (epoch != extras.epoch) summary.add_bases(epoch);
   }

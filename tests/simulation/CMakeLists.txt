@@ -61,7 +61,7 @@ set(long_rollbacks *OutliveTwoRoots:*ARootThatDrains*)
 add_test(NAME rollback_long COMMAND rollback_test --gtest_filter=${long_rollbacks})
 set_tests_properties(rollback PROPERTIES ENVIRONMENT GTEST_FILTER=-${long_rollbacks})
 
-add_executable(progress_test progress_test.cc progress_seeds_test.cc)
+add_executable(progress_test closure_test.cc progress_test.cc progress_seeds_test.cc)
 target_link_libraries(progress_test PRIVATE simulation GTest::gmock GTest::gtest_main)
 add_dependencies(progress_test lazuli-compile)
 add_test(NAME progress COMMAND progress_test)

@@ -32,6 +32,7 @@ class Cluster {
   Cluster(uint64_t seed, ClusterOptions options, const Program& program);
 
   [[nodiscard]] net::Address address(size_t node) const;
+  [[nodiscard]] const std::vector<net::Address>& replicas() const { return store_.addresses(); }
   // A new incarnation, with the usual memory unless it is given some.
   void start_node(size_t node, size_t memory_limit_bytes = 0);
   // Null if it is dead.

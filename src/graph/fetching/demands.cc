@@ -19,9 +19,6 @@ constexpr int kMostPostponements = 4;
 // Looking at every borrowed spark after each of them would be quadratic.
 constexpr size_t kAlwaysPolled = 16;
 constexpr Duration kPollTimePerSpark = 1us;
-// A shorter spark costs no more to evaluate again than the time between two snapshots.
-constexpr Duration kLongSpark = 250ms;
-constexpr Duration kWriteBackLife = 100ms;
 
 }  // namespace
 
@@ -55,7 +52,6 @@ void Demands::add_spark(PeerId lender, Id request, Value thunk) {
   const Id id = add(lender, {.request = request}, thunk);
   demands_[id].is_spark = demands_[id].plan.is_result = true;
   demands_[id].stage = Stage::Polled;
-  demands_[id].borrowed_at = tables_.host.now();
   if (const Value spark = follow(thunk); !spark.is_evaluated() && spark.header().is_thunk())
     demands_[id].plan.code = tables_.code.of(spark.header()).number;
   polled_sparks_.push_back(id);
@@ -166,9 +162,7 @@ Time Demands::step(Time now) {
     if (may_run_tasks && count > 1 && tables_.host.now() > now + kStepTime) break;
   }
   // Those tasks may have entered a thunk that is polled.
-  Time next = has_run_tasks ? std::min(next_poll, poll(now)) : next_poll;
-  while (!write_backs_.empty() && write_backs_.front().kept_until <= now) write_backs_.pop_front();
-  if (!write_backs_.empty()) next = std::min(next, write_backs_.front().kept_until);
+  const Time next = has_run_tasks ? std::min(next_poll, poll(now)) : next_poll;
   return ready_.empty() ? std::min(next, postponed_.empty() ? kNever : postponed_until_) : now;
 }
 
@@ -347,8 +341,6 @@ void Demands::wait(Id id, Value value) {
 void Demands::reply(Id id, Value value, Plan::Roots roots) {
   const Demand& demand = demands_[id];
   const PeerId to = demand.peer;
-  if (const Time now = tables_.host.now(); demand.is_spark && now - demand.borrowed_at >= kLongSpark)
-    write_backs_.push_back({to, demand.fetch.request, {tables_.heap, value}, now + kWriteBackLife});
   if (demand.is_spark) tables_.findings.exchange().hurry();
   Plan plan = roots == Plan::Roots::Loans
                   ? Plan{.reader = to, .budget_bytes = kFirstPacketBytes, .roots = roots, .lends = true}
@@ -358,7 +350,7 @@ void Demands::reply(Id id, Value value, Plan::Roots roots) {
   ByteWriter head;
   head.varint(demand.fetch.request);
   const Packer::Result result = packer_.pack(plan, {&value, 1}, extras);
-  if (demand.is_spark && result.number != 0)
+  if (demand.is_spark)
     unacknowledged_[{to, result.number}] = {to, demand.fetch.request, std::move(demands_[id].value)};
   const bool was_lazy = result.has_thunks || (demand.ahead && demand.ahead->has_evaluated());
   lazy_packets_ = was_lazy ? kLazyPackets : std::max(lazy_packets_ - 1, 0);

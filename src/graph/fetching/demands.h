@@ -54,13 +54,12 @@ class Demands {
   // What a request waits for, if it is still open.
   std::optional<Value> awaited(PeerId from, Id request);
   // Calls `visit` with the lender, the request and the value of each borrowed spark, also if its
-  // write-back may still be on its way and it was long.
+  // write-back may still be on its way.
   template <typename Visit>
   void for_each_spark(const Visit& visit) {
     for (const Id id : demands_.ids()) {
       if (const Demand& one = demands_[id]; one.is_spark) visit(one.peer, one.fetch.request, one.value.get());
     }
-    for (const WriteBack& one : write_backs_) visit(one.lender, one.request, one.value.get());
     for (const auto& [packet, one] : unacknowledged_) visit(one.lender, one.request, one.value.get());
   }
   [[nodiscard]] size_t size() const { return demands_.size(); }
@@ -78,7 +77,6 @@ class Demands {
     Fetch fetch;
     heap::Handle value;
     bool is_spark = false;
-    Time borrowed_at{};
     Stage stage = Stage::Ready;
     bool was_tried = false;  // The thunk that it is at has had its chance to be cheap.
     int postponements = 0;
@@ -92,7 +90,6 @@ class Demands {
     PeerId lender = kNoPeer;
     Id request = 0;
     heap::Handle value;
-    Time kept_until;
   };
 
   Id add(PeerId peer, Fetch fetch, Value value);
@@ -123,7 +120,6 @@ class Demands {
   absl::flat_hash_map<std::pair<PeerId, Id>, Id> ids_;
   // By their packets. A lender that reads one after its cut makes this node cut before it reads the answer.
   std::map<std::pair<PeerId, uint64_t>, WriteBack> unacknowledged_;
-  std::deque<WriteBack> write_backs_;
   std::deque<Id> ready_;
   std::vector<Id> polled_sparks_;  // Nobody is in a hurry for these.
   std::vector<Id> polled_;

@@ -110,7 +110,7 @@ void Packer::number_packet(bool has_addresses) {
   const bool follows_bulk = std::exchange(names_bulk_, false);
   result_.is_bulk = !result_.has_loans && (result_.bytes.size() >= kLargePacketBytes || follows_bulk);
   if (!result_.is_bulk) brought_.clear();
-  if (has_addresses)
+  if (has_addresses || plan_.is_result)
     result_.number = tables_.holds.add_packet(plan_.reader, std::exchange(known_, {}),
                                               std::exchange(known_thunks_, {}), brought_);
   brought_.clear();

@@ -88,12 +88,13 @@ struct Placeholder {
   Id carrier = 0;  // For a Loan: the spark that it went with.
   uint32_t code = 0;
 
-  PeerId asked = kNoPeer;  // While a request is open. The record's id names the request.
-  uint32_t failures = 0;   // How many ways of getting it have failed.
-  uint32_t requests = 0;   // How many it has opened.
-  uint8_t rounds = 0;      // How often it has tried all of its route.
-  bool gave_way = false;   // To a cycle of waits, in this round.
-  bool is_let_go = false;  // Only recipes reached it, and no packet has named it since.
+  PeerId asked = kNoPeer;   // While a request is open. The record's id names the request.
+  uint32_t failures = 0;    // How many ways of getting it have failed.
+  uint32_t requests = 0;    // How many it has opened.
+  uint8_t rounds = 0;       // How often it has tried all of its route.
+  bool gave_way = false;    // To a cycle of waits, in this round.
+  bool is_let_go = false;   // Only recipes reached it, and no packet has named it since.
+  bool is_severed = false;  // Its holder has dropped the hold, as their link broke.
   Interest interest = Interest::None;
   bool is_entered = false;  // By a task of this node.
 

@@ -40,7 +40,7 @@ void Placeholders::set_hold(Placeholder& record, PeerId holder, Address held) {
 void Placeholders::take_hold(Placeholder& record, PeerId sender, bool must_ask) {
   if (must_ask) links_.write_address(links_.add(sender, Item::Hold), record.address, sender);
   set_hold(record, sender, record.address);
-  record.is_let_go = false;
+  record.is_let_go = record.is_severed = false;
 }
 
 void Placeholders::release(PeerId holder, Address address) {

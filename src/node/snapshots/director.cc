@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "node/snapshots/closure.h"
 #include "snapshot/part.h"
 #include "store/encoding.h"
 
@@ -152,6 +153,7 @@ void Director::choose(std::vector<store::SnapshotSlot> slots) {
     // The first commit replaces one that was passed over. On probation, or in doubt, it spares the older.
     slot_ = probation_ > 0 || snapshot.is_doubtful() ? slots.front().number() % 2 : (slot.number() + 1) % 2;
     source_rank_ = slot.rank();
+    is_in_doubt_ = snapshot.is_doubtful() && &slot != &slots.back();
     source_ = std::move(*slot.mutable_snapshot());
     saved_work_ = duration_of(source_.work_seconds());
     if (!is_first_run_) ++rollbacks_;
@@ -398,15 +400,10 @@ void Director::commit(wire::Gathered gathered, Time now) {
   if (gathered.is_worth_repeating() && fruitless_cuts_ < kMostUnexplainedCuts) gathering_.ask_for_cut();
   if (!gathered.obstacle().empty() || gathered.is_interrupted()) return end_cut(gathered.obstacle(), now);
   auto& parts = *gathered.mutable_parts();
-  const auto part_of = [&](const std::string& writer) {
-    return std::ranges::find(parts, writer, &store::SnapshotPart::writer);
-  };
   detour_ = gathered.detour();
-  offered_doubtful_ =
-      !detour_.empty() || std::ranges::any_of(gathering_.own_summary().needs(), [&](const std::string& node) {
-        return part_of(node) == parts.end();
-      });
-  part_of(context_.transport.self().bytes())->Swap(&parts[0]);
+  const bool is_sound = gathering_.own_summary().is_self_sufficient() || is_closed(gathered);
+  offered_doubtful_ = !is_sound || !detour_.empty();
+  std::ranges::find(parts, context_.transport.self().bytes(), &store::SnapshotPart::writer)->Swap(&parts[0]);
 
   store::SnapshotSlot slot;
   slot.set_number(slot_);
@@ -449,6 +446,7 @@ void Director::on_committed() {
   lessons_.clear_keeperless_seconds();
   has_lost_base_ = false;
   committed_cut_at_ = cut_at_;
+  is_in_doubt_ = is_in_doubt_ && offered_doubtful_;
   if (probation_ > 0) --probation_;
   if (probation_ == 0 && !offered_doubtful_) slot_ = 1 - slot_;
 }

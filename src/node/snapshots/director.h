@@ -32,6 +32,8 @@ class Director {
   [[nodiscard]] bool has_source() const { return !source_.parts().empty(); }
   // It has yet to let the run go on, and may never.
   [[nodiscard]] bool is_restoring() const { return state_ < State::kResting || load_obstacle_.has_value(); }
+  // It has gone back to a doubtful snapshot though there is an older one, and has taken no sound one since.
+  [[nodiscard]] bool is_in_doubt() const { return is_in_doubt_; }
   // It was to resume another job, and can use none of its snapshots.
   [[nodiscard]] bool has_lost_inheritance() const { return has_lost_inheritance_; }
   // The output that is in the store already, and how much of that the run will print again.
@@ -123,6 +125,7 @@ class Director {
 
   store::Snapshot source_;
   uint64_t source_rank_ = 0;
+  bool is_in_doubt_ = false;
   store::Lessons lessons_;
   std::vector<store::OddNode> odd_nodes_;
   Duration hindered_;  // In the runs before, and in this one once it is given back.

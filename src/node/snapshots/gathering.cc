@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "node/snapshots/closure.h"
+
 namespace lazuli::node {
 namespace {
 
@@ -40,6 +42,7 @@ void Gathering::on_notice(snapshot::wire::Notice& notice) {
   if (notice.has_piece()) shelf_.on_piece(*notice.mutable_piece(), inline_bytes());
   if (notice.has_summary()) {
     const bool sweeps_shared = has_turn_to_sweep(notice.summary().epoch());
+    ties_ = ties_of(notice.summary(), tree_.roster(), tree_.place());
     shelf_.on_summary(std::move(*notice.mutable_summary()), sweeps_shared);
   }
   loading_.on_notice(notice);
@@ -125,7 +128,10 @@ void Gathering::step(Time now) {
   if (loading_.has_begun()) order_worker(now);
 
   std::optional<wire::Gathered> own = shelf_.take_part(epoch_);
-  if (own && std::exchange(awaits_own_, false)) add(std::move(*own));
+  if (own && std::exchange(awaits_own_, false)) {
+    *own->add_ties() = std::move(ties_);
+    add(std::move(*own));
+  }
   forget_former_children();
   if (epoch_ > kLoadingEpoch && !answer_ && !awaits_own_ && awaited_.empty()) answer_ = std::move(gathered_);
   if (!answer_ || !tree_.parent() || answered_ == tree_.parent() || tree_.is_orphaned()) return;

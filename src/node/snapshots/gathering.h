@@ -61,6 +61,7 @@ class Gathering {
   PartShelf shelf_{context_, run_, spec_, tree_.cut()};
   Loading loading_{context_, spec_, tree_, order_, std::bind_front(&Gathering::send, this)};
   bool has_joined_ = false;
+  wire::Ties ties_;  // Of the part that is on the shelf.
 
   // The epoch in hand.
   uint32_t epoch_ = kLoadingEpoch;
