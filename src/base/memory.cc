@@ -19,6 +19,24 @@ namespace fs = std::filesystem;
 
 constexpr size_t kUnknownKibibytes = SIZE_MAX >> 12;
 constexpr size_t kTrialBytes = size_t{1} << 40;
+constexpr size_t kAllAddressBytes = size_t{1} << 47;
+
+bool is_watched = false;
+
+// Gives its option of `ulimit`.
+std::optional<char> limit_on_addresses(pid_t process) {
+  for (const auto& [resource, option] : {std::pair(RLIMIT_AS, 'v'), std::pair(RLIMIT_DATA, 'd')}) {
+    if (rlimit limit{}; prlimit(process, resource, nullptr, &limit) == 0 && limit.rlim_cur < kAllAddressBytes)
+      return option;
+  }
+  return std::nullopt;
+}
+
+bool can_reserve(size_t bytes) {
+  void* trial =
+      mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  return trial != MAP_FAILED && munmap(trial, bytes) == 0;
+}
 
 std::optional<size_t> number_after(std::ifstream file, std::string_view key) {
   for (std::string word; file >> word;) {
@@ -72,20 +90,22 @@ size_t page_table_bytes(pid_t process) {
 }
 
 void require_address_space() {
-  void* trial =
-      mmap(nullptr, kTrialBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (trial == MAP_FAILED) {
-    for (const auto& [resource, option] : {std::pair(RLIMIT_AS, 'v'), std::pair(RLIMIT_DATA, 'd')}) {
-      if (rlimit limit{}; getrlimit(resource, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY) {
-        throw Error(
-            "cannot reserve address space: `ulimit -{}` must be unlimited. Slurm passes such a limit on, "
-            "unless it is given --propagate=NONE",
-            option);
-      }
-    }
-    throw Error("cannot reserve address space: vm.overcommit_memory must not be 2");
+  if (const std::optional<char> option = limit_on_addresses(getpid())) {
+    throw Error(
+        "cannot reserve address space: `ulimit -{}` must be unlimited. Slurm passes such a limit on, "
+        "unless it is given --propagate=NONE",
+        *option);
   }
-  munmap(trial, kTrialBytes);
+  if (!can_reserve(kTrialBytes))
+    throw Error("cannot reserve address space: vm.overcommit_memory must not be 2");
+}
+
+void RefusedAddresses::watch() { is_watched = true; }
+
+bool RefusedAddresses::is_limited(pid_t process) { return limit_on_addresses(process).has_value(); }
+
+void RefusedAddresses::exit_if_so(size_t bytes) {
+  if (is_watched && !can_reserve(bytes + kTrialBytes)) _exit(kExitCode);
 }
 
 }  // namespace lazuli

@@ -43,4 +43,18 @@ size_t page_table_bytes(pid_t process);
 // Heaps reserve far more addresses than they use. Throws Error if the system does not allow that.
 void require_address_space();
 
+// A process that the system refuses addresses can fail in any way, and its work is not to blame for that.
+class RefusedAddresses {
+ public:
+  static constexpr int kExitCode = 71;
+
+  // From now on this process exits with that code if it fails while the system refuses it addresses.
+  static void watch();
+  // Call it on the way to any failure. `bytes` is the size of a reservation that was refused, if one was.
+  static void exit_if_so(size_t bytes = 0);
+  // Whether a limit was set on a process, which may have ended if it is not yet buried. A refused library
+  // aborts, and a stack that may not grow is a fault.
+  static bool is_limited(pid_t process);
+};
+
 }  // namespace lazuli

@@ -7,6 +7,8 @@
 #include <mutex>
 #include <set>
 
+#include "base/memory.h"
+
 namespace lazuli::heap {
 namespace {
 
@@ -35,8 +37,10 @@ pid_t fork_with_regions() {
 Region::Region(size_t bytes, size_t alignment) : bytes_(round_up(bytes, alignment)) {
   void* mapped = mmap(nullptr, bytes_ + alignment, PROT_READ | PROT_WRITE,
                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (mapped == MAP_FAILED)
+  if (mapped == MAP_FAILED) {
+    RefusedAddresses::exit_if_so(bytes_);
     throw OutOfMemory("out of memory: cannot reserve {} bytes of address space", bytes_);
+  }
   const auto address = reinterpret_cast<uintptr_t>(mapped);
   const size_t before = round_up(address, alignment) - address;
   char* start = static_cast<char*>(mapped) + before;

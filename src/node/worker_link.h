@@ -21,7 +21,7 @@ namespace lazuli::node {
 struct Death {
   enum class Kind : uint8_t {
     kUnborn,         // The system refused a process.
-    kRefusedMemory,  // Its node was, by the system.
+    kRefusedMemory,  // It or its node was, by the system.
     kKilled,         // By somebody else.
     kStarved,        // The kernel killed it for want of memory.
     kCrashed,

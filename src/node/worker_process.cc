@@ -36,6 +36,8 @@ size_t peak_resident_kibibytes(pid_t process) {
   return kibibytes;
 }
 
+Death death_by_refusal() { return {Death::Kind::kRefusedMemory, "was refused address space by the system"}; }
+
 }  // namespace
 
 WorkerProcess::WorkerProcess(WorkerProcesses& shop, Relay& relay, std::string name, size_t most_bytes,
@@ -88,7 +90,9 @@ void WorkerProcess::on_news(Zygote::News news) {
                     "could not start: " + system_reason(news.number)};
       return;
     case Kind::kExited:
-      last_news_ = {Death::Kind::kCrashed, fmt::format("exited with code {}", news.number)};
+      last_news_ = news.number == RefusedAddresses::kExitCode
+                       ? death_by_refusal()
+                       : Death{Death::Kind::kCrashed, fmt::format("exited with code {}", news.number)};
       return;
     case Kind::kSignalled:
       last_news_ = death_by(news.number);
@@ -118,7 +122,9 @@ void WorkerProcess::close_gate() {
 
 Death WorkerProcess::death_by(int signal) const {
   if (std::ranges::find(kFatalSignals, signal) != kFatalSignals.end())
-    return {Death::Kind::kCrashed, fmt::format("crashed with signal {}", signal)};
+    return RefusedAddresses::is_limited(pid_)
+               ? death_by_refusal()
+               : Death{Death::Kind::kCrashed, fmt::format("crashed with signal {}", signal)};
   if (signal == SIGKILL && kills_for_memory_ && store::have_grown(*kills_for_memory_, read_memory_kills()))
     return {Death::Kind::kStarved, "was killed by the kernel for want of memory"};
   return {Death::Kind::kKilled, fmt::format("was ended by signal {}", signal)};

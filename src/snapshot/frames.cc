@@ -4,6 +4,7 @@
 #include <zstd.h>
 
 #include <cstring>
+#include <new>
 
 #include "base/error.h"
 #include "base/sha256.h"
@@ -43,7 +44,9 @@ FrameId id_of(Words words) {
   return id;
 }
 
-Compressor::Compressor() : context_(ZSTD_createCCtx(), ZSTD_freeCCtx) {}
+Compressor::Compressor() : context_(ZSTD_createCCtx(), ZSTD_freeCCtx) {
+  if (!context_) throw std::bad_alloc();
+}
 
 std::string_view Compressor::frame_of(Words words, const FrameId& id) {
   constexpr size_t kSampleWords = 512;
@@ -63,7 +66,9 @@ std::string_view Compressor::frame_of(Words words, const FrameId& id) {
   return {frame, head.frame_bytes};
 }
 
-Expander::Expander() : context_(ZSTD_createDCtx(), ZSTD_freeDCtx) {}
+Expander::Expander() : context_(ZSTD_createDCtx(), ZSTD_freeDCtx) {
+  if (!context_) throw std::bad_alloc();
+}
 
 Words Expander::words_of(std::string_view frame) {
   const FrameHead head = FrameHead::at(frame);

@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "base/memory.h"
 #include "base/switch.h"
 #include "policy/slow_root.h"
 #include "policy/snapshots.h"
@@ -126,6 +127,7 @@ void Participant::begin(const wire::Begin& order, Time now) {
       joiner_->join_here();
       host_.on_restored(log);
     } catch (const Error& error) {
+      RefusedAddresses::exit_if_so();
       joiner_.reset();
       loaded.set_obstacle(error.what());
       loaded.set_is_host_unfit(dynamic_cast<const heap::OutOfMemory*>(&error) != nullptr ||

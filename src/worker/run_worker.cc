@@ -6,8 +6,10 @@
 
 #include <algorithm>
 #include <atomic>
+#include <new>
 #include <utility>
 
+#include "base/memory.h"
 #include "code/loader.h"
 #include "machine/machine.h"
 #include "net/reply_spin.h"
@@ -54,6 +56,14 @@ void let_signals_interrupt() {
   sigprocmask(SIG_SETMASK, &none, nullptr);
 }
 
+// That may pass, so it must cost the job only this worker. A size that no machine has counts as a crash.
+[[noreturn]] void exit_for_want_of_memory() {
+  RefusedAddresses::exit_if_so();
+  constexpr std::string_view kLine = "error the system gives its worker no more memory\n";
+  std::ignore = write(STDERR_FILENO, kLine.data(), kLine.size());
+  _exit(EXIT_FAILURE);
+}
+
 class Loop : private Seam, private Cores::Host {
  public:
   Loop(SharedMemory& shared, const Descriptor& bell, Descriptor disk)
@@ -70,11 +80,9 @@ class Loop : private Seam, private Cores::Host {
       try {
         next = step();
       } catch (const std::bad_alloc&) {
-        // That may pass, so it must cost the job only this worker.
-        constexpr std::string_view kLine = "error the system gives its worker no more memory\n";
-        std::ignore = write(STDERR_FILENO, kLine.data(), kLine.size());
-        _exit(EXIT_FAILURE);
+        exit_for_want_of_memory();
       } catch (const std::exception& error) {
+        RefusedAddresses::exit_if_so();
         if (!worker_) throw;
         worker_->break_off(error);
       }
@@ -196,6 +204,8 @@ void prepare_for_workers() {
 }
 
 void run_worker(SharedMemory& shared, const Descriptor& bell, Descriptor disk) {
+  RefusedAddresses::watch();
+  std::set_new_handler(exit_for_want_of_memory);
   let_signals_interrupt();
   Loop(shared, bell, std::move(disk)).run();
 }

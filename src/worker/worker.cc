@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/memory.h"
 #include "code/loader.h"
 #include "worker/packed_blocks.h"
 #include "worker/tally_limits.h"
@@ -64,6 +65,7 @@ Worker::Worker(Seam& node, sched::Clock& clock, Crew& crew, Disk& disk, const wi
     evaluation_->set_room(start.room_bytes());
     crew.open(*evaluation_);
   } catch (const Error& error) {
+    RefusedAddresses::exit_if_so();
     refuse(error.what());
   }
 }

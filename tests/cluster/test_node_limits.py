@@ -5,10 +5,13 @@ import os
 import re
 import resource
 
+import pytest
+
 from harness import ENDLESS, EXAMPLES, REPOSITORY, children_of, is_running, wait_for, workers_of
 from test_snapshots import HOLDING, await_snapshot
 
 ARGUMENTS = "import System.Environment\nmain = getArgs >>= print . length . concat\n"
+POWERS = "main = print (sum [length (show (3 ^ (n :: Int))) | n <- cycle [20000, 40000 .. 10 ^ 7]])\n"
 
 
 def test_a_node_that_has_joined_needs_no_further_thread(make_cluster, program):
@@ -98,3 +101,34 @@ def test_jobs_leave_a_node_that_is_refused_memory(make_cluster, program):
         limit_addresses(node, 0)
         assert cluster.ok("run", "--time-limit=150", program("main = print 7\n")) == "7\n"
         limit_addresses(node, resource.RLIM_INFINITY)
+
+
+def await_refusal(cluster, job):
+    """Or any other end of its first run."""
+    def ending():
+        status = cluster.status(job)
+        found = re.search(f"the worker of job {job} (.*)\n", cluster.log("node0"))
+        return found[1] if found else status["state"] == "failed" and status
+
+    assert wait_for(ending, "its first run to end") == "was refused address space by the system"
+
+
+@pytest.mark.parametrize("kind", ["integers", "sparks"])
+def test_a_worker_that_is_refused_addresses_is_its_nodes_fault(make_cluster, program, kind):
+    cluster = make_cluster(1, "--threads=2", "--node-memory=256M")
+    job = cluster.submit("--time-limit=150", *(ENDLESS if kind == "sparks" else [program(POWERS)]))
+    await_snapshot(cluster, job)
+    worker, = workers_of(cluster.members()["node0"]["pid"])
+    limit_addresses(worker, 0)
+    await_refusal(cluster, job)
+
+
+def test_so_is_one_that_has_addresses_for_its_heap_but_not_for_a_stack(make_cluster, program):
+    cluster = make_cluster(1, "--node-memory=256M")
+    zygote, = children_of(cluster.members()["node0"]["pid"])
+    for gibibytes in (1024, 2048 + 200):
+        limit_addresses(zygote, gibibytes << 30)
+        job = cluster.submit("--time-limit=150", program("main = print 7\n"))
+        await_refusal(cluster, job)
+        limit_addresses(zygote, resource.RLIM_INFINITY)
+        assert cluster.ok("result", "--wait", job) == "7\n"
