@@ -45,6 +45,13 @@ inline uint64_t place_of(size_t slab, size_t words_before = 0) {
   return (slab + 1) << 32 | words_before * sizeof(uint64_t);
 }
 
+inline bool is_in_a_slab(uint64_t value) {
+  return !is_written_as_it_is({value}) && value >> 32 != kRemoteSlab;
+}
+// These two undo place_of().
+inline size_t slab_of(uint64_t value) { return (value >> 32) - 1; }
+inline size_t word_of(uint64_t value) { return static_cast<uint32_t>(value) / sizeof(uint64_t); }
+
 // A field of the object at that place, as another slab would have it.
 inline uint64_t from_afar(uint64_t field, uint64_t place) {
   return field >> 32 == 0 && !is_written_as_it_is({field}) ? place + field - kNear : field;

@@ -23,6 +23,8 @@ class HeapLoader {
     slabs_.resize(2 * sizes_.size());
     if (spills) survey(frames);
     for (size_t number = 0; number < frames.size(); ++number) make_room_for(frames[number], number);
+    if (overflow_) overflow_->take_arrays();
+    check_room(0);
     for_each_root([&](uint64_t& bits) { bits = decode(bits).bits; });
     for (auto& [old_id, task] : tasks_) loaded_.tasks[old_id] = machine_.restore(std::move(task));
     machine_.cells().restore(cells_);
@@ -82,16 +84,15 @@ class HeapLoader {
   }
 
   void survey(std::span<const FramePlan> frames) {
-    Overflow& overflow = overflow_.emplace(machine_, sizes_);
+    Overflow& overflow = overflow_.emplace(machine_, sizes_, frames, in_);
     for_each_root([&](uint64_t bits) { overflow.hold(bits); });
-    for (size_t number = 0; const FramePlan& frame : frames)
-      overflow.survey(frame, checked(frame, in_.read_ahead(number++, /*is_needed_again=*/true)));
+    overflow.survey();
   }
 
   void make_room_for(const FramePlan& frame, size_t number) {
     if (overflow_ && overflow_->wants(frame)) {
       check_room(frame.offset ? sizes_[frame.slab].large_words : 0);
-      overflow_->take(frame, checked(frame, in_.read_ahead(number, /*is_needed_again=*/false)));
+      overflow_->take(number);
     } else if (frame.offset == 0) {
       slabs_[2 * frame.slab + 1] = allocate(sizes_[frame.slab].large_words);
     } else if (!frame.offset) {

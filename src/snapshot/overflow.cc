@@ -14,17 +14,16 @@ using heap::kWordBytes;
 
 // With its exits, and the tables that list it.
 constexpr size_t kWordsPerEntry = 8;
-
-size_t slab_of(uint64_t value) { return (value >> 32) - 1; }
-size_t word_of(uint64_t value) { return static_cast<uint32_t>(value) / kWordBytes; }
-bool is_in_a_slab(uint64_t value) { return !is_written_as_it_is({value}) && value >> 32 != kRemoteSlab; }
+// Many arrays can be of the same few elements, and a bale comes back whole.
+constexpr size_t kMostSliceWordsPerTract = 4 * kFrameWords;
 
 Words fields_of(Words object) { return object.subspan(1, Header{object[0]}.pointer_count()); }
 
 }  // namespace
 
-Overflow::Overflow(machine::Machine& machine, std::span<const SlabSize> sizes)
-    : heap_(machine.heap()), bales_(machine.bales()), sizes_(sizes) {
+Overflow::Overflow(machine::Machine& machine, std::span<const SlabSize> sizes,
+                   std::span<const FramePlan> frames, Input& in)
+    : heap_(machine.heap()), bales_(machine.bales()), sizes_(sizes), frames_(frames), in_(in) {
   for (const SlabSize& size : sizes) {
     const std::vector<bool> none(size.small_words + 1);
     slabs_.push_back({none, none});
@@ -59,12 +58,43 @@ void Overflow::for_each_small(const FramePlan& frame, Words words, const auto& v
   }
 }
 
-void Overflow::survey(const FramePlan& frame, Words words) {
-  if (frame.offset) {
-    if (sizes_[frame.slab].is_bytes) return;
-    for (const uint64_t field : words.subspan(*frame.offset == 0 ? 1 : 0)) mark(&Slab::is_entered, field);
-    return;
+// Only the small objects show which arrays stay.
+void Overflow::survey() {
+  for (const bool is_large : {false, true}) {
+    for (size_t number = 0; number < frames_.size(); ++number) {
+      const FramePlan& frame = frames_[number];
+      if (frame.offset.has_value() != is_large) continue;
+      const Words words = in_.read_ahead(number, /*is_needed_again=*/true);
+      if (words.size() != frame.words) throw Error("a part of a snapshot is malformed");
+      is_large ? survey_large(number, words) : survey_small(frame, words);
+    }
   }
+}
+
+void Overflow::survey_large(size_t number, Words words) {
+  const FramePlan& frame = frames_[number];
+  if (sizes_[frame.slab].is_bytes) return;
+  if (frame.offset == 0 && Header{words[0]}.kind() == Kind::Array && !slabs_[frame.slab].stays.back())
+    cuts_of_arrays_.try_emplace(frame.slab);
+  const auto array = cuts_of_arrays_.find(frame.slab);
+  for (const Slice& slice : cut_into_slices(frame, words)) {
+    std::optional<FramePlan> home;
+    if (array != cuts_of_arrays_.end()) {
+      if (slice.tract &&
+          (slabs_.at(*slice.tract).slice_words += slice.end - slice.begin) <= kMostSliceWordsPerTract) {
+        home = {.slab = *slice.tract};
+        cuts_of_tracts_[*slice.tract].push_back(cuts_.size());
+      }
+      array->second.push_back(cuts_.size());
+      cuts_.push_back({number, slice});
+    }
+    for (const uint64_t field : words.first(slice.end).subspan(slice.begin)) {
+      if (!home || !offset_in(*home, field)) mark(&Slab::is_entered, field);
+    }
+  }
+}
+
+void Overflow::survey_small(const FramePlan& frame, Words words) {
   for_each_small(frame, words, [&](Words object, uint64_t place) {
     const Header header{object[0]};
     const bool is_own = header.kind() == Kind::Constructor && header.low() >= machine::kFirstOwnConstructor;
@@ -83,14 +113,19 @@ void Overflow::survey(const FramePlan& frame, Words words) {
 }
 
 bool Overflow::wants(const FramePlan& frame) const {
-  if (frame.offset) return sizes_[frame.slab].is_bytes && !slabs_[frame.slab].stays.back();
+  if (frame.offset)
+    return sizes_[frame.slab].is_bytes ? !slabs_[frame.slab].stays.back()
+                                       : cuts_of_arrays_.contains(frame.slab);
   size_t entries = 0;
   for (size_t slab = frame.slab; slab < frame.slab + kTractSlabs; ++slab)
     entries += std::ranges::count(slabs_.at(slab).is_entered, true);
   return kWordsPerEntry * entries < frame.words;
 }
 
-void Overflow::take(const FramePlan& frame, Words words) {
+void Overflow::take(size_t number) {
+  const FramePlan& frame = frames_[number];
+  if (frame.offset && !sizes_[frame.slab].is_bytes) return;
+  const Words words = in_.read_ahead(number, /*is_needed_again=*/false);
   frame.offset ? take_large(frame, words) : take_small(frame, words);
 }
 
@@ -125,11 +160,8 @@ void Overflow::take_small(const FramePlan& frame, Words words) {
     if (has_digits(object, place)) hold(from_afar(object[1], place));
   });
 
-  const uint64_t number = bales_.add();
-  std::vector<uint64_t> body(words.begin(), words.end());
-  std::vector<uint64_t> tag(2);  // The exits follow its header and its receipt.
-  absl::flat_hash_map<uint64_t, size_t> exits;
-  std::vector<Value> entries;
+  Bale made{.number = bales_.add(), .body = {words.begin(), words.end()}};
+  std::vector<uint64_t>& body = made.body;
   for_each_small(frame, words, [&](Words object, uint64_t place) {
     const size_t start = object.data() - words.data();
     if (has(&Slab::stays, place)) {
@@ -139,12 +171,8 @@ void Overflow::take_small(const FramePlan& frame, Words words) {
         body[start] = Header::of_length(Kind::Bytes, object.size_bytes() - kWordBytes).bits;
       return;
     }
-    if (has(&Slab::is_entered, place)) {
-      const Value entry = standing_[place] = heap_.allocate_small(machine::kBaleEntry, /*is_lasting=*/true);
-      entry.raw(0) = bale::Spot::at(number, start).bits;
-      entry.raw(1) = Value{}.bits;
-      bales_.add_entry(entries.emplace_back(entry));
-    }
+    if (has(&Slab::is_entered, place))
+      standing_[place] = made.entries.emplace_back(add_entry(made.number, start));
     for (size_t at = start + 1; at <= start + fields_of(object).size(); ++at) {
       const uint64_t value = from_afar(words[at], place);
       if (is_written_as_it_is({value})) continue;
@@ -153,23 +181,76 @@ void Overflow::take_small(const FramePlan& frame, Words words) {
         body[at] = bale::kInner + (*inner - at) * kWordBytes;
         continue;
       }
-      const auto [exit, is_new] = exits.try_emplace(value, tag.size() - 1);
-      if (is_new) tag.push_back(value);
-      body[at] = bale::kExit + exit->second * kWordBytes;
+      body[at] = made.exit_to(value);
     }
   });
-  if (entries.empty()) return;
+  // Reading an array takes the place of `words`.
+  for (const size_t cut : cuts_of_tracts_[frame.slab]) take_slice(cuts_[cut], made, &frame);
+  close(made);
+}
 
-  std::vector<uint64_t> packed(2 + most_packed_bytes(body.size()) / kWordBytes, body.size());
-  const size_t packed_bytes = kWordBytes + pack(body, reinterpret_cast<char*>(&packed[1]));
-  tag[0] = Header::of_length(Kind::Array, tag.size() - 1).bits;
-  tag[1] = Value{}.bits;
-  const Value made = add_unlinked(tag, 0);
-  made.pointer(0) =
-      bales_.cellar().store_packed(bytes_of(packed).substr(0, packed_bytes), words.size_bytes());
+void Overflow::take_slice(Cut& cut, Bale& bale, const FramePlan* home) {
+  const Words elements =
+      in_.read_ahead(cut.frame, /*is_needed_again=*/true).first(cut.slice.end).subspan(cut.slice.begin);
+  cut.entry = bale.entries.emplace_back(add_entry(bale.number, bale.body.size()));
+  bale.body.push_back(Header::of_length(Kind::Array, elements.size()).bits);
+  for (const uint64_t value : elements) {
+    const std::optional<size_t> inner = home != nullptr ? offset_in(*home, value) : std::nullopt;
+    if (inner && !has(&Slab::stays, value)) {
+      bale.body.push_back(bale::kInner + (*inner - bale.body.size()) * kWordBytes);
+    } else {
+      bale.body.push_back(is_written_as_it_is({value}) ? value : bale.exit_to(value));
+    }
+  }
+}
+
+void Overflow::take_arrays() {
+  for (const auto& [slab, cuts] : cuts_of_arrays_) {
+    const Value tag = heap_.allocate(Header::of_length(Kind::Array, 1 + cuts.size()), /*is_lasting=*/true);
+    tag.pointer(0) = {};
+    for (size_t exit = 1; const size_t cut : cuts) {
+      if (cuts_[cut].entry.is_immediate()) {
+        Bale alone{.number = bales_.add()};
+        take_slice(cuts_[cut], alone, nullptr);
+        close(alone);
+      }
+      tag.pointer(exit++) = cuts_[cut].entry;
+    }
+    const Value entry = standing_[place_of(slab, sizes_[slab].small_words)] = add_entry(bales_.add(), 0);
+    heap_.write(entry.pointer(0), tag);
+  }
+  for (size_t number = 0; number < frames_.size(); ++number) {
+    if (frames_[number].offset && cuts_of_arrays_.contains(frames_[number].slab))
+      in_.read_ahead(number, /*is_needed_again=*/false);
+  }
+}
+
+Value Overflow::add_entry(uint64_t number, size_t offset_words) {
+  const Value entry = heap_.allocate_small(machine::kBaleEntry, /*is_lasting=*/true);
+  entry.raw(0) = bale::Spot::at(number, offset_words).bits;
+  entry.raw(1) = Value{}.bits;
+  bales_.add_entry(entry);
+  return entry;
+}
+
+uint64_t Overflow::Bale::exit_to(uint64_t value) {
+  const auto [exit, is_new] = exits.try_emplace(value, tag.size() - 1);
+  if (is_new) tag.push_back(value);
+  return bale::kExit + exit->second * kWordBytes;
+}
+
+void Overflow::close(Bale& bale) {
+  if (bale.entries.empty()) return;
+  const size_t bytes = bale.body.size() * kWordBytes;
+  std::vector<uint64_t> packed(2 + most_packed_bytes(bale.body.size()) / kWordBytes, bale.body.size());
+  const size_t packed_bytes = kWordBytes + pack(bale.body, reinterpret_cast<char*>(&packed[1]));
+  bale.tag[0] = Header::of_length(Kind::Array, bale.tag.size() - 1).bits;
+  bale.tag[1] = Value{}.bits;
+  const Value tag = add_unlinked(bale.tag, 0);
+  tag.pointer(0) = bales_.cellar().store_packed(bytes_of(packed).substr(0, packed_bytes), bytes);
   unlinked_.back().is_tag = true;
-  for (const Value entry : entries) entry.pointer(0) = made;
-  bales_.set_bytes(number, words.size_bytes());
+  for (const Value entry : bale.entries) entry.pointer(0) = tag;
+  bales_.set_bytes(bale.number, bytes);
 }
 
 }  // namespace lazuli::snapshot

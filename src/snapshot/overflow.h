@@ -4,16 +4,19 @@
 // The Baler needs all of a heap in memory. This needs one frame at a time, and reads each twice. First it
 // *surveys* them all, to learn which objects are pointed to from other frames, and which must stay by the
 // rules of Note [Baling]. Then it *takes* each frame that has few ways in. Its small objects become one bale,
-// in their order, and a large Bytes becomes a receipt. The result is a heap that the Baler could have left.
+// in their order, and a large Bytes becomes a receipt. A long array is cut into slices, each of which joins
+// the bale of its elements or else is one by itself. The result is a heap that the Baler could have left.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <span>
 #include <vector>
 
 #include "machine/machine.h"
 #include "snapshot/heap_format.h"
+#include "snapshot/slicing.h"
 #include "snapshot/stream.h"
 
 namespace lazuli::snapshot {
@@ -28,15 +31,18 @@ class Overflow {
     bool is_tag = false;  // Of a new bale. Then only its exits are.
   };
 
-  Overflow(machine::Machine& machine, std::span<const SlabSize> sizes);
+  Overflow(machine::Machine& machine, std::span<const SlabSize> sizes, std::span<const FramePlan> frames,
+           Input& in);
 
   // For what something outside the heap points to.
   void hold(uint64_t value);
-  void survey(const FramePlan& frame, Words words);
+  void survey();
 
-  // These two follow all of those. The frames of a large object must come in order.
+  // These three follow those. The frames of a large object must come in order.
   [[nodiscard]] bool wants(const FramePlan& frame) const;
-  void take(const FramePlan& frame, Words words);
+  void take(size_t number);
+  // After the last frame.
+  void take_arrays();
 
   // What stands for a value of a frame that it has taken. Any threads may call it.
   [[nodiscard]] Value find(uint64_t value) const { return standing_.at(place_in(value)); }
@@ -47,6 +53,24 @@ class Overflow {
   struct Slab {
     std::vector<bool> is_entered;  // From outside its bale.
     std::vector<bool> stays;
+    size_t slice_words = 0;  // That would join the bale of the tract which begins here.
+  };
+
+  struct Cut {
+    size_t frame = 0;
+    Slice slice;
+    Value entry;  // Once it is in a bale.
+  };
+
+  // One that is being made.
+  struct Bale {
+    uint64_t number = 0;
+    std::vector<uint64_t> body;
+    std::vector<uint64_t> tag = std::vector<uint64_t>(2);  // The exits follow its header and its receipt.
+    absl::flat_hash_map<uint64_t, size_t> exits;
+    std::vector<Value> entries;
+
+    uint64_t exit_to(uint64_t value);
   };
 
   // Without its tag.
@@ -56,14 +80,25 @@ class Overflow {
   // In words, if it is one of that frame's small objects.
   [[nodiscard]] std::optional<size_t> offset_in(const FramePlan& frame, uint64_t value) const;
   void for_each_small(const FramePlan& frame, Words words, const auto& visit) const;
+  void survey_small(const FramePlan& frame, Words words);
+  void survey_large(size_t number, Words words);
   void take_small(const FramePlan& frame, Words words);
+  // `home` is the frame whose objects the bale begins with, or null.
+  void take_slice(Cut& cut, Bale& bale, const FramePlan* home);
+  Value add_entry(uint64_t number, size_t offset_words);
+  void close(Bale& bale);
   void take_large(const FramePlan& frame, Words words);
   Value add_unlinked(Words object, uint64_t place);
 
   heap::Heap& heap_;
   machine::Bales& bales_;
   std::span<const SlabSize> sizes_;
+  std::span<const FramePlan> frames_;
+  Input& in_;
   std::vector<Slab> slabs_;
+  std::vector<Cut> cuts_;
+  std::map<size_t, std::vector<size_t>> cuts_of_arrays_;  // By slab.
+  std::map<size_t, std::vector<size_t>> cuts_of_tracts_;
   absl::flat_hash_map<uint64_t, Value> standing_;  // By place: an entry, a receipt, or the object itself.
   std::vector<Unlinked> unlinked_;
   Scratch<uint64_t> large_;  // So far.

@@ -142,6 +142,40 @@ TEST(Heaps, ThatAreSpilledAsTheyLoadComeBackTheSame) {
   EXPECT_EQ(next, kCount);
 }
 
+TEST(Heaps, ThatAreSpilledAsTheyLoadTakeTheirLongArraysAlong) {
+  constexpr size_t kLength = 200'000;
+  Place from;
+  const auto make_array = [&](const auto& element) {
+    const Value array = from.heap.allocate(Header::of_length(Kind::Array, kLength));
+    for (size_t index = 0; index < kLength; ++index) array.pointer(index) = element(index);
+    return array;
+  };
+  const auto number = [](size_t index) { return Value::small_word(static_cast<int64_t>(index)); };
+  const Value pairs = make_array([&](size_t index) { return from.pair(number(index), {}); });
+  const Value sparse =
+      make_array([&](size_t index) { return index % 1000 == 0 ? pairs.pointer(index) : number(index); });
+  pairs.pointer(5).pointer(1) = pairs;
+  Place to;
+  to.spills = true;
+  const std::vector<Value> values = to.load(from.write({from.pair(pairs, sparse), pairs.pointer(7)})).values;
+  const heap::Handle both(to.heap, values[0]);
+  const heap::Handle held(to.heap, values[1]);
+  to.heap.collect(true);
+  EXPECT_LT(to.heap.statistics().live_bytes, kLength);
+
+  const Value first = brought_back(to, both.get().pointer(0));
+  const Value second = brought_back(to, both.get().pointer(1));
+  ASSERT_EQ(first.pointers().size(), kLength);
+  ASSERT_EQ(second.pointers().size(), kLength);
+  for (size_t index = 0; index < kLength; ++index) {
+    const Value pair = brought_back(to, first.pointer(index));
+    ASSERT_EQ(pair.pointer(0), number(index));
+    ASSERT_EQ(brought_back(to, second.pointer(index)), index % 1000 == 0 ? pair : number(index));
+  }
+  EXPECT_EQ(follow(first.pointer(7)), held.get());
+  EXPECT_EQ(brought_back(to, follow(first.pointer(5)).pointer(1)), first);
+}
+
 TEST(Heaps, ThatAreSpilledAsTheyLoadPartNoIntegerFromItsDigitsAndNoCellFromItsContents) {
   Place from;
   const auto big = [&](Value digits) {
