@@ -227,9 +227,9 @@ Reply handle_call(uint64_t* hp, uint64_t call, uint64_t a, uint64_t b) noexcept 
     case number(Primitive::MemoFind):
       return memo_.find(Value{a}, Value{b}).bits;
     case number(Primitive::MemoBegin):
-      return memo_.begin(Value{a}, Value{b}).bits;
+      return memo_.begin(self.current, Value{a}, Value{b}).bits;
     case number(Primitive::MemoStore):
-      memo_.store(Value{a}, Value{b});
+      memo_.store(self.current, Value{a}, Value{b});
       return 0;
     case number(Primitive::Attempt):
       self.task->patience = std::chrono::microseconds(b);

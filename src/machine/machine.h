@@ -260,7 +260,7 @@ class Machine : private heap::Roots {
   Interceptor::Codes intercepted_{};
   heap::Heap heap_;
   table::Service tables_{heap_, options_.disk, options_.board.key_range};
-  memo::Service memo_{heap_, memo::scramble(options_.board.key_range), [this](Value thunk) {
+  memo::Service memo_{heap_, options_.disk, memo::scramble(options_.board.key_range), [this](Value thunk) {
                         const Value value = peek(thunk);
                         return is_failure(value) && reason_of(value) != Reason::Error;
                       }};

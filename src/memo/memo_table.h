@@ -5,12 +5,14 @@
 
 #include <atomic>
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/spin_lock.h"
 #include "code/object.h"
+#include "memo/archive.h"
 #include "memo/write_once_table.h"
 
 namespace lazuli::memo {
@@ -42,7 +44,9 @@ struct MemoTable {
   std::atomic<bool> is_shared = false;  // Other nodes have the table too. It then has an Outbox for each.
   std::atomic<bool> is_held = false;    // The function may be alive on this node.
   std::vector<Outbox> outboxes;
-  WriteOnceTable entries;  // A mark is the address of an OpenEntry.
+  WriteOnceTable entries;            // A mark is the address of an OpenEntry.
+  std::unique_ptr<Archive> archive;  // Set in a pause. See Note [Recursions that do not fit].
+  std::atomic<bool> wants_archive = false;
 
   // These two are the Service's.
   absl::InlinedVector<Value, 1> holders;  // Weak. Some of the objects that have its name.

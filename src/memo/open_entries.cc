@@ -35,6 +35,14 @@ void OpenEntries::visit(size_t most, absl::FunctionRef<void(OpenEntry&)> see) {
   }
 }
 
+void OpenEntries::for_each(absl::FunctionRef<void(const OpenEntry&)> see) const {
+  for (const Part& part : parts_) {
+    for (const OpenEntry& entry : part.entries) {
+      if (entry.stage != OpenEntry::Stage::kFree) see(entry);
+    }
+  }
+}
+
 void OpenEntries::end_unreached(const heap::Collector& collector,
                                 absl::FunctionRef<void(const OpenEntry&)> see) {
   const auto check = [&](OpenEntry& entry) {

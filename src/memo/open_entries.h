@@ -49,6 +49,7 @@ class OpenEntries {
 
   // Shows about so many, from where the last call stopped.
   void visit(size_t most, absl::FunctionRef<void(OpenEntry&)> see);
+  void for_each(absl::FunctionRef<void(const OpenEntry&)> see) const;
   std::vector<Ended> take_ended() { return std::exchange(ended_, {}); }
   // Ends those whose thunks have not been kept so far, after showing each. sweep() must follow the last call.
   void end_unreached(const heap::Collector& collector, absl::FunctionRef<void(const OpenEntry&)> see);

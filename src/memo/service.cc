@@ -49,8 +49,9 @@ size_t budget_bytes(const heap::Heap& heap) {
 
 }  // namespace
 
-Service::Service(heap::Heap& heap, uint64_t seed, std::function<bool(Value)> is_spoilt)
+Service::Service(heap::Heap& heap, Disk* disk, uint64_t seed, std::function<bool(Value)> is_spoilt)
     : heap_(heap),
+      disk_(disk),
       seed_(seed),
       is_spoilt_(std::move(is_spoilt)),
       budget_{budget_bytes(heap)},
@@ -90,9 +91,27 @@ Value Service::find(Value name, Value key) {
   if (entry.is_news && table.is_shared) ++table.outboxes[heap::this_evaluator()].news_read;
   if (!entry.value.empty() && !(kAudit && should_audit(digest, entry.is_news)))
     return found(heap_, value_of(entry.value));
+  if (table.archive && entry.value.empty() && !entry.is_marked) {
+    if (const std::string value = bring_back(table, digest); !value.empty())
+      return found(heap_, value_of(value));
+  }
   const Value ticket = heap_.allocate_small(kTicket, /*is_lasting=*/false);
   std::ranges::copy(std::array{number, digest.low, digest.high}, ticket.object() + 1);
   return ticket;
+}
+
+std::string Service::bring_back(MemoTable& table, Digest key) {
+  std::string value = table.archive->find(key);
+  if (value.empty()) return value;
+  WriteOnceTable::Place place(table.entries, key);
+  if (!place.mark()) place.set_value(value, source());
+  if (budget_.is_spent()) heap_.request_collection(/*major=*/false);
+  return value;
+}
+
+WriteOnceTable::Source Service::source() const {
+  using enum WriteOnceTable::Source;
+  return desks_[heap::this_evaluator()].is_needed ? kNeededWork : kSpeculation;
 }
 
 // Each entry that is evaluated again looks up others, so their number must be bounded.
@@ -105,7 +124,8 @@ bool Service::should_audit(Digest key, bool is_news) {
   return true;
 }
 
-Value Service::begin(Value ticket, Value thunk) {
+Value Service::begin(uint32_t task, Value ticket, Value thunk) {
+  if (Recursion* const recursion = recursions_.find(task, ticket.raw(0))) recursion->enter();
   MemoTable* const table = table_numbered(ticket.raw(0));
   if (table == nullptr ||
       (kAudit && std::exchange(desks_[heap::this_evaluator()].audited, {}) == key_in(ticket)))
@@ -120,7 +140,7 @@ Value Service::begin(Value ticket, Value thunk) {
   return found(heap_, thunk);
 }
 
-void Service::store(Value ticket, Value value) {
+void Service::store(uint32_t task, Value ticket, Value value) {
   MemoTable* const table = table_numbered(ticket.raw(0));
   if (table == nullptr) return;
   const uint64_t word = is_word(value) ? word_in(value) : 0;
@@ -128,6 +148,8 @@ void Service::store(Value ticket, Value value) {
       is_word(value)
           ? std::string_view(reinterpret_cast<const char*>(&word), (std::bit_width(word | 1) + 7) / 8)
           : value.bytes().substr(sizeof(uint64_t), std::max<size_t>(used_bytes(value), 1) + 1);
+  if (Recursion* const recursion = recursions_.find(task, table->number))
+    end_step(*recursion, *table, key_in(ticket), bytes);
   {
     WriteOnceTable::Place place(table->entries, key_in(ticket));
     OpenEntry* const entry = entry_at(place);
@@ -135,8 +157,7 @@ void Service::store(Value ticket, Value value) {
       for (const std::string_view known : {place.value(), owned(key_in(ticket))})
         if (!known.empty() && unpadded(known) != unpadded(bytes)) fail_audit();
     }
-    using enum WriteOnceTable::Source;
-    place.set_value(bytes, desks_[heap::this_evaluator()].is_needed ? kNeededWork : kSpeculation);
+    place.set_value(bytes, source());
     if (entry == nullptr) return;
     const bool was_made_here = entry->stage != OpenEntry::Stage::kSetAside;
     open_.end(*entry, bytes);
@@ -149,6 +170,25 @@ void Service::store(Value ticket, Value value) {
   const std::scoped_lock lock(outbox.lock);
   ++outbox.made;
   if (outbox.batch.view().size() + bytes.size() < kMostOutboxBytes) outbox.batch.add(key_in(ticket), bytes);
+}
+
+// Speculation has only the room that is left over, so what it repeats shows nothing.
+void Service::end_step(Recursion& recursion, MemoTable& table, Digest key, std::string_view value) {
+  const bool counts =
+      desks_[heap::this_evaluator()].is_needed && !(table.archive && table.archive->is_held_up());
+  recursion.leave(key, counts);
+  if (!counts || !recursion.needs_disk()) return;
+  if (table.archive) {
+    table.archive->add(key, value);
+  } else {
+    table.wants_archive = true;
+  }
+  if (!recursion.is_hopeless()) return;
+  recursion = {};
+  throw heap::OutOfMemory(
+      "out of memory: the entries that a memoised recursion needs do not fit in the {:.1f} MiB that tables "
+      "have{}",
+      static_cast<double>(budget_.limit_bytes) / (1 << 20), table.archive ? ", or on the node's disk" : "");
 }
 
 Value Service::value_of(std::string_view bytes) {
@@ -204,7 +244,8 @@ Service::TablePointer Service::add(std::string_view name) {
   return table;
 }
 
-void Service::remove(const MemoTable& table) {
+void Service::remove(MemoTable& table) {
+  table.archive.reset();
   budget_.bytes -= sizeof(MemoTable);
   tables_.erase(uint64_t{table.number});
 }
@@ -320,6 +361,7 @@ void Service::sweep_tables(const heap::Collector& collector) {
 
 bool Service::shed() {
   const std::scoped_lock lock(mutex_);
+  for (const auto& [number, table] : tables_) tend_archive(*table);
   const size_t goal_bytes = budget_.bytes / 4 * 3;
   if (goal_bytes < Budget::least_bytes(heap_.limit_bytes())) return false;
   thin_to(goal_bytes);
@@ -331,6 +373,7 @@ void Service::drop_tables() {
   open_.visit(SIZE_MAX / 2, [&](OpenEntry& entry) { open_.end(entry, {}); });
   for (Desk& desk : desks_) desk.recent = {};
   young_ = {};
+  recursions_ = {};
   newcomers_.clear();
   owned_.clear();
   while (!tables_.empty()) {
@@ -340,6 +383,12 @@ void Service::drop_tables() {
     remove(table);
   }
   bytes_after_major_ = bytes_after_tidying_ = 0;
+}
+
+void Service::tend_archive(MemoTable& table) {
+  if (table.archive) return table.archive->give_way();
+  if (table.wants_archive && disk_ != nullptr && disk_->allowance_bytes() > 0)
+    table.archive = std::make_unique<Archive>(*disk_, budget_);
 }
 
 // Entries that are not needed give way first, and then those of the largest table. But what this node owns
@@ -355,6 +404,10 @@ void Service::thin_to(size_t bytes) {
   const auto is_over = [&] { return budget_.bytes - emptied.size() * sizeof(MemoTable) > bytes; };
   for (const bool keeps_needed : {true, false}) {
     if (!is_over()) break;
+    if (!keeps_needed) {
+      recursions_.watch(open_);
+      for (const auto& [number, table] : tables_) tend_archive(*table);
+    }
     std::priority_queue<std::pair<size_t, size_t>> largest;
     const auto offer = [&](size_t i) {
       if (entries(i).bytes() == 0) {
@@ -374,7 +427,7 @@ void Service::thin_to(size_t bytes) {
   if (!emptied.empty()) {
     for (Desk& desk : desks_) desk.recent = {};
     std::erase_if(young_, [&](MemoTable* table) { return emptied.contains(table); });
-    for (const MemoTable* table : emptied) remove(*table);
+    for (MemoTable* table : emptied) remove(*table);
   }
   bytes_after_tidying_ = budget_.bytes;
 }

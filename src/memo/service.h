@@ -27,6 +27,7 @@
 #include "heap/heap.h"
 #include "memo/memo_table.h"
 #include "memo/open_entries.h"
+#include "memo/recursions.h"
 
 namespace lazuli::memo {
 
@@ -39,14 +40,15 @@ class Service : private heap::Roots {
   };
 
   // `seed` must differ between the nodes and the runs of a job. `is_spoilt` says whether a thunk has failed
-  // for a reason that is not the program's.
-  Service(heap::Heap& heap, uint64_t seed, std::function<bool(Value)> is_spoilt);
+  // for a reason that is not the program's. The disk may be null.
+  Service(heap::Heap& heap, Disk* disk, uint64_t seed, std::function<bool(Value)> is_spoilt);
   ~Service() override;
 
   Value open();
   Value find(Value name, Value key);
-  Value begin(Value ticket, Value thunk);
-  void store(Value ticket, Value value);
+  Value begin(uint32_t task, Value ticket, Value thunk);
+  // Throws heap::OutOfMemory: see Note [Recursions that do not fit].
+  void store(uint32_t task, Value ticket, Value value);
   // Whether the job demands the task that this evaluator is about to run. At first it does.
   void set_needed(bool is_needed) { desks_[heap::this_evaluator()].is_needed = is_needed; }
 
@@ -97,6 +99,10 @@ class Service : private heap::Roots {
 
   void sweep(heap::Collector& collector) override;
 
+  // From its archive. Empty if it is not there.
+  std::string bring_back(MemoTable& table, Digest key);
+  [[nodiscard]] WriteOnceTable::Source source() const;
+  void end_step(Recursion& recursion, MemoTable& table, Digest key, std::string_view value);
   bool should_audit(Digest key, bool is_news);
   Recent& recent(uint64_t number);
   // Null if it has gone.
@@ -104,14 +110,16 @@ class Service : private heap::Roots {
   TablePointer table_named(Value name);
   // These four are called under the mutex.
   TablePointer add(std::string_view name);
-  void remove(const MemoTable& table);
+  void remove(MemoTable& table);
   void hold(MemoTable& table, Value name);
   void begin_sharing(MemoTable& table);
 
   void sweep_tables(const heap::Collector& collector);
   void thin_to(size_t bytes);
+  void tend_archive(MemoTable& table);
 
   heap::Heap& heap_;
+  Disk* const disk_;
   const uint64_t seed_;
   const std::function<bool(Value)> is_spoilt_;
   std::string node_;
@@ -120,6 +128,7 @@ class Service : private heap::Roots {
   WriteOnceTable owned_{budget_, WriteOnceTable::Marks::kOwn, seed_};
   std::vector<Desk> desks_;
   OpenEntries open_;
+  Recursions recursions_;
   uint64_t dropped_ = 0;
   size_t bytes_after_major_ = 0;
   size_t bytes_after_tidying_ = 0;

@@ -14,6 +14,10 @@ program :: String -> Int -> [Int]
 program "own" n = take n (parMap rseq (\k -> memoFix (\self s -> orders self s + k) (bit k - 1)) [1 .. 40])
 program "shared" n = let f = memoFix orders in take n (parMap rseq (\k -> f (shiftL (bit k - 1) (max 0 (k - n) * 3))) [1 .. 24])
 program "alone" n = [memoFix orders (bit n - 1)]
+program "long" n = take 1 (memoFix (\self s -> replicate 150 (orders ((.&. 0xffffff) . head . self) s + bit 62)) (bit n - 1))
+program "sweeps" n = [memoFix (\self k -> if k < n then k * k else sum [self (i `mod` n) | i <- [1 .. 160 * n]]) n]
+program "chains" n = [sum [f (20 * i `mod` n + 19) | i <- [1 .. 8 * n]]]
+  where f = memoFix (\self k -> if k `mod` 20 == 0 then k else 1 + self (k - 1))
 program "many" n = [foldl' (\x f -> f (x .&. 1)) k fs | k <- [1, 2]]
   where fs = [memo (+ i) | i <- [1 .. n]] :: [Int -> Int]
 program "deep" n = [memoFix (\self k -> if k == 0 then 0 else 1 + self (k - 1)) n]

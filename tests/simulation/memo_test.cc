@@ -1,12 +1,18 @@
 // What memo tables promise, checked in virtual time.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "graph/crossings.h"
+#include "graph/tables.h"
+#include "machine/spill/bales.h"
 #include "simulation/known_bug.h"
 #include "simulation/observer.h"
 #include "simulation/trial.h"
 
 namespace lazuli::simulation {
 namespace {
+
+using testing::HasSubstr;
 
 Program memos(const std::string& name, int size) {
   return Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/memos/Main.hs", {name, std::to_string(size)});
@@ -88,13 +94,76 @@ TEST(Memo, NeitherManyTablesNorEntriesUnderWayFailAJobWhoseHeapFits) {
   }
 }
 
-// Either the answer or a failure for memory would do.
 TEST(Memo, ARecursionWhoseEntriesDoNotFitEndsSoon) {
   const Program program = remembering("alone", 16);
   const Duration with_room = Trial(program, 1).finish();
   Trial trial(program, 1, 200us, memory_of(512 << 10));
-  const bool has_ended = trial.run_until_answered(trial.network().now() + 30 * with_room);
-  KNOWN_BUG(EXPECT_TRUE(has_ended), "has_ended");
+  ASSERT_TRUE(trial.run_until_answered(trial.network().now() + 30 * with_room));
+  EXPECT_THAT(trial.answer().error, HasSubstr("out of memory: the entries that a memoised recursion needs"));
+}
+
+class MemoOnDisk : public testing::Test {
+ protected:
+  void start(const std::string& name, int size, size_t disk_bytes) {
+    spdlog::set_level(spdlog::level::off);
+    program_.emplace(remembering(name, size));
+    cluster_.emplace(1,
+                     ClusterOptions{.settings = {.memory_limit_bytes = 1 << 20,
+                                                 .disk_bytes = disk_bytes,
+                                                 .nursery_bytes = 64 << 10,
+                                                 .safe_points_per_run = 500},
+                                    .slice = 200us},
+                     *program_);
+    cluster_->submit();
+  }
+  bool run(const std::function<bool()>& must_stop = {}) {
+    return cluster_->run_until_answered(cluster_->network().now() + 1min, must_stop);
+  }
+
+  std::optional<Program> program_;
+  std::optional<Cluster> cluster_;
+};
+
+TEST_F(MemoOnDisk, ARecursionWhoseEntriesFitThereHasItsAnswer) {
+  start("alone", 16, 8 << 20);
+  ASSERT_TRUE(run());
+  EXPECT_EQ(cluster_->answer(), program_->evaluate());
+  EXPECT_EQ(later_runs(cluster_->status().stats()), 0);
+}
+
+TEST_F(MemoOnDisk, SoHasOneWithLongValues) {
+  start("long", 11, 16 << 20);
+  ASSERT_TRUE(run());
+  EXPECT_EQ(cluster_->answer(), program_->evaluate());
+}
+
+TEST_F(MemoOnDisk, OneThatOutgrowsThatTooFailsForMemory) {
+  start("long", 12, 256 << 10);
+  ASSERT_TRUE(run());
+  EXPECT_THAT(cluster_->answer().error, HasSubstr("or on the node's disk"));
+}
+
+TEST_F(MemoOnDisk, DamageCostsOnlyTime) {
+  start("long", 11, 16 << 20);
+  run([&] {
+    const auto heaps = cluster_->heaps(0);
+    return !heaps.empty() &&
+           heaps.front()->innards().tables.machine.bales().cellar().disk().room_bytes() < 15 << 20;
+  });
+  cluster_->node(0)->workers().at(0)->damage_disk();
+  ASSERT_TRUE(run());
+  EXPECT_EQ(cluster_->answer(), program_->evaluate());
+}
+
+// Each makes its entries dozens of times.
+TEST(Memo, ACacheThatIsTooSmallFailsNoJob) {
+  for (const char* name : {"sweeps", "chains"}) {
+    const Program program = remembering(name, 20'000);
+    Trial trial(program, 1, 200us, memory_of(512 << 10));
+    trial.finish();
+    EXPECT_EQ(trial.answer(), program.evaluate());
+    EXPECT_GT(count(trial, "memo_entries_made"), 40 * 20'000);
+  }
 }
 
 // The root takes live nodes for lost, so it evaluates again what they go on to finish.

@@ -35,7 +35,7 @@ Value make_loss(Heaps::Node& node) {
 TEST(MemoKeys, MatricesThatDifferInOneColumnHaveDifferentOnes) {
   Heaps heaps(1);
   heap::Heap& heap = heaps[0].machine.heap();
-  memo::Service service(heap, UINT64_MAX, is_never_spoilt);
+  memo::Service service(heap, nullptr, UINT64_MAX, is_never_spoilt);
   const Value table = service.open();
   const auto [first, second] = look_alike_matrices();
   EXPECT_NE(key_in(service.find(table, draft_of(heap, first))),
@@ -48,7 +48,7 @@ TEST(MemoKeys, NoTwoTablesHaveOneInCommon) {
   heap::Heap& heap = heaps[0].machine.heap();
   std::set<Digest> keys;
   for (uint64_t seed = 0; seed < 16; ++seed) {
-    memo::Service service(heap, seed << 56, is_never_spoilt);
+    memo::Service service(heap, nullptr, seed << 56, is_never_spoilt);
     for (const Value table : {service.open(), service.open(), service.open()}) {
       for (uint64_t word = 0; word < 64; ++word) {
         for (const Value key : {Value::small_word(static_cast<int64_t>(word)), draft_of(heap, {word}),
@@ -70,8 +70,8 @@ TEST(Audit, EvaluatesSomeHitsAgainAndRefusesAnotherValue) {
     for (int64_t key = 0; key < 40; ++key) {
       const Value ticket = service.find(table, Value::small_word(key));
       const Value thunk = heaps[0].spark({});
-      if (ticket.header().raws() == 0 || service.begin(ticket, thunk).pointer(0) != thunk) continue;
-      service.store(ticket, Value::small_word(value));
+      if (ticket.header().raws() == 0 || service.begin(0, ticket, thunk).pointer(0) != thunk) continue;
+      service.store(0, ticket, Value::small_word(value));
       ++evaluated;
     }
     return evaluated;
