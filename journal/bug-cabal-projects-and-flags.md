@@ -10,6 +10,6 @@ Cases `packages-1` and `packages-7`, found by the tester of packages, a model.
 
 **Cost.** A project's general settings refuse a package below it even if the project does not list that package.
 
-**Not covered.** The bounds of tests and benchmarks do not count. A project that lists the package from elsewhere cannot be found.
+**Not covered.** A project that lists the package from elsewhere cannot be found.
 
 **Tests.** `tests/cluster/test_cabal_files.py`.

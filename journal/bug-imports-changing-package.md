@@ -9,9 +9,7 @@ in place of a dependency's, or after one file of a package was pushed alone.
 
 **Fix.** Each import of each unpinned pushed module is compared with the version that its record lists. It may move to one that a pin names, one that was pushed alone, or one of the same package,
 but not back within the importer's own. Any other must have the same text, and its imports are then compared too. `push FILE` refuses an import that meant a hidden module in the newest version.
-The client checks that, because the store cannot tell a file from a folder of one module, and the folder must stay a way to drop a hidden module.
 
-**Cost.** `push FILE` makes one more request. Records do not [name their packages](bug-unnamed-packages.md), so a dependency that drops an exposed module and keeps no hidden one counts as another package:
-if a module that others import changed too, they must be pushed again.
+This fix guessed a push's package from its modules' names. Records now [name their packages](bug-unnamed-packages.md), and [`push FILE`](bug-files-of-packages.md) checks more.
 
 **Tests.** `tests/cluster/test_package_clashes.py`.

@@ -1,17 +1,33 @@
-# The store does not know a package's name
+# The store did not know a package's name
 
-Cases `packages-4`, and `packages-8`, which is **open**. Found by the tester of packages, a model.
+Cases `packages-4` and `packages-8`, found by the tester of packages, a model. The fixer, a model, found the others below.
 
-**How it showed.** A package of one module replaced the same owner's module of that name inside another package. And a module that its package has since hidden is taken stale
-if the two pushes share no name. Both jobs succeeded with a wrong answer.
+**How it showed.** Each of these jobs succeeded with another answer than Cabal's.
 
-**Cause.** A record lists the modules that were pushed together, but not the name in their Cabal file. A package of one module was stored just as a file that is pushed alone.
+- A package of one module replaced the same owner's module of that name inside another package.
+- A module that its package had since hidden was taken stale, if the two pushes shared no name. One that it had dropped always was.
+- A push took an import from a package that was not in its `build-depends`.
+- An import moved to any package that had all the modules of its own.
 
-**Fix of the first.** A folder is recorded as a package, however few its modules. One that an earlier release pushed must be pushed again.
+**Cause.** A record listed the modules that were pushed together, but not the name in their Cabal file, so the store guessed from the modules' names.
 
-**Why the [rule for imports](bug-imports-changing-package.md) cannot mend the second.** The same records also come from what the manual allows: a public module beside a hidden one of its name.
+**Fix.** A record has the name, the `build-depends` and the re-exports. Each Cabal push ends with a seal, which orders the pushes of a package by the steps that already
+order those of a module: see Note [Seals]. `build_depends.cc` checks a push's imports, and `package_rules.cc` a job's. Both only refuse, so an import still has one candidate.
 
-**Its likely fix**, not tried. Add the package's name to `Push` and `ModuleRecord`, and number each push above that package's last.
-With the names of `build-depends`, a push could also refuse an import whose newest version is of none of them; today it takes that version.
+| Option | Why not |
+| --- | --- |
+| A package's name has one owner, as a module's has | Two users may already have pushed a `utils` each |
+| Take the version of the package that is meant, and do not refuse | A program has one module of each name, so its meaning would depend on the order of imports |
+| Order a package's pushes by their stamps | Each is one replica's clock |
+| Always make a new version when an old record's text is pushed again | Tried. `test_records_of_release_0_3_keep_their_meaning` failed. A lone module gets one only if it is in doubt |
 
-**Tests.** The last two in `tests/cluster/test_package_clashes.py`. The second is expected to fail.
+**Old records.** One with a hidden module has the package's name in that. Any other is refused if its owner has a hidden module of its name, or if a push needs it and two packages have had it.
+A module that such a package has *dropped* is still taken, as the manual of its release says. Its records are the same as if the later push had been of another package,
+so to refuse it would refuse every old module once its owner pushed anything.
+
+**Checked** against a model of Cabal's meaning, on 70 random histories of six pushes among three packages and four names. The 35 with only new records gave 448 answers, all right, and 392 refusals.
+In the 35 that began before the upgrade, 23 answers of 181 were not the model's. The histories that were read all had such a dropped module.
+
+**Cost.** One more decision and record for each Cabal push, and version 4 of the database. An import of a dropped module needs a pin, and `build-depends` must be complete for pushed packages.
+
+**Tests.** `tests/cluster/test_package_clashes.py`, and `NamedPackages.*` for races, late requests and old records.

@@ -59,6 +59,14 @@ def test_only_its_owner_or_the_operator_leaves_the_name_to_the_library(upgraded,
         assert bob.ok(*command, "--pin=System.Random=1", program(MAIN)) == PUSHED
 
 
+def test_a_pin_does_not_give_the_retired_module_to_an_importer_of_the_librarys(upgraded, program):
+    upgraded.ok("modules", "--retire", "System.Random")
+    upgraded.ok("push", program("module Coin where\nimport System.Random\ncoin = show (mkStdGen 1)\n", "a/Coin.hs"))
+    both = program("import Coin\nimport Dice\nmain = putStrLn (take 6 coin)\n")
+    assert "Coin=1 imports the library's System.Random" in upgraded.fails(1, "eval", "--pin=Dice=1", both)
+    assert upgraded.ok("eval", both) == LIBRARYS
+
+
 def test_eval_says_so_if_it_cannot_ask(upgraded, program):
     upgraded.stop(0, 1, 2)
     done = upgraded.call("eval", program(MAIN))

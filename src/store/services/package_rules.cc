@@ -31,6 +31,26 @@ std::optional<std::string> as_stranger(const ModuleRecord& other, const ModuleRe
   return as_other_package(other, meant);
 }
 
+// For a name that has been both pushed and the library's: see library_names.h. To retire it moves only the
+// importers that are of no package.
+void check_library_name(const ModuleRecord& importer, const std::string& name, bool is_pushed,
+                        const PinDemands& demands) {
+  if (!importer.has_imports()) return;
+  const auto& versions = importer.imports().versions();
+  const auto recorded = std::ranges::find(versions, name, &ModuleVersion::module);
+  if (recorded != versions.end() && !is_pushed && !importer.package().empty()) {
+    reject(
+        "{0} imports {1}={2}, but the library has since gained that name: add --pin {1}={2}, or push its "
+        "package again",
+        describe(importer.source()), name, recorded->version());
+  }
+  const auto demand = demands.find(name);
+  if (recorded == versions.end() && is_pushed && demand != demands.end() && !demand->second.is_named) {
+    reject("{} imports the library's {}, but the pin {} needs {}: pin versions that agree",
+           describe(importer.source()), name, demand->second.pin, describe(demand->second.source));
+  }
+}
+
 }  // namespace
 
 void PackageRules::check_program(const Program& program, int own_sources, const PinDemands& demands) {
@@ -53,6 +73,7 @@ void PackageRules::keep_packages_whole(const Program& program, int own_sources, 
     const ModuleRecord importer = records_.load(source.module(), source.version());
     for (const std::string& name : source.imports()) {
       if (!importer.package().empty() && files.contains(name)) check_file(importer, *files.at(name));
+      if (!files.contains(name)) check_library_name(importer, name, pushed.contains(name), demands);
     }
     check_versions(importer, pushed, demands);
   }
@@ -178,6 +199,7 @@ std::map<std::string, std::string> PackageRules::withdrawn_since(const ModuleRec
       const ModuleRecord later = records_.load(summary);
       for (const std::string& other : later.package_modules()) seen.emplace(other, summary.rank());
       compare_with(later);
+      if (is_seal(name)) break;  // The newest says all that the package exposes.
     }
   };
   for (const std::string& name : module.package_modules()) compare_above(name, module.version().version());

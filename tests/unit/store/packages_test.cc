@@ -1,6 +1,7 @@
 // Packages that are pushed again and again, at once, late, or by an earlier release.
 #include <gmock/gmock.h>
 
+#include "store/library_names.h"
 #include "store/services/module_records.h"
 #include "unit/store/data_world.h"
 
@@ -52,7 +53,7 @@ class NamedPackages : public testing::Test {
     world.run(world.admin(),
               pushing(*world.admin().session, std::move(name), std::move(modules), std::move(import)));
   }
-  // As version 3 of the database has it.
+  // As version 3 of the database has it. The others import the last.
   void plant_push(const std::vector<std::string>& modules, uint64_t version,
                   const std::string& owner = "operator") {
     for (const std::string& name : modules) {
@@ -62,7 +63,11 @@ class NamedPackages : public testing::Test {
       module.mutable_version()->set_owner(owner);
       *module.mutable_source() = source_of(name, std::to_string(version));
       module.mutable_source()->set_version(version);
-      module.mutable_imports();
+      ModuleVersions& imports = *module.mutable_imports();
+      if (name != modules.back()) {
+        module.mutable_source()->add_imports(modules.back());
+        (*imports.add_versions() = module.version()).set_module(modules.back());
+      }
       module.set_package(modules[0]);
       module.mutable_package_modules()->Assign(modules.begin(), modules.end());
       plant(world, make_record(key_in_package(name, version), version, module.SerializeAsString()));
@@ -113,7 +118,7 @@ TEST_F(NamedPackages, AnOldModuleThatItsOwnerMayHaveHiddenIsRefusedUntilItIsPush
   plant_push({"C"}, 1, "ada");
   EXPECT_EQ(importing("A"), "0");
   push("p", {"p:A", "p:C", "P"});
-  plant_push({"q:B", "Q"}, 1);
+  plant_push({"Q", "q:B"}, 1);
   for (const char* name : {"A", "B"}) {
     EXPECT_THAT(importing(name), HasSubstr("cannot tell"));
     EXPECT_EQ(importing(name, {{name, 1}}), "0");
@@ -123,7 +128,7 @@ TEST_F(NamedPackages, AnOldModuleThatItsOwnerMayHaveHiddenIsRefusedUntilItIsPush
 }
 
 TEST_F(NamedPackages, AnOldRecordHasTheNameInItsHiddenModules) {
-  plant_push({"p:Inner", "A"}, 5);
+  plant_push({"A", "p:Inner"}, 5);
   EXPECT_EQ(importing("A"), "0");
   push("p", {"B"});
   EXPECT_THAT(importing("A"), HasSubstr("is stale"));
@@ -134,6 +139,14 @@ TEST_F(NamedPackages, APushDoesNotGuessWhichOfTwoOldPackagesItNeeds) {
   push("charts", {"Chart"}, "Datum");
   plant_push({"Survey", "Datum"}, 2);
   EXPECT_THAT(exit_of([&] { push("charts", {"Chart"}, "Datum"); }), HasSubstr("cannot tell"));
+}
+
+// The toy library has only this one module.
+TEST_F(NamedPackages, TheLibraryDoesNotReplaceAPackagesOwnModuleOnceThatIsRetired) {
+  plant_push({"Dice", "Prelude"}, 1);
+  world.run(world.admin(), push_one(*world.admin().session, retirement_of("Prelude"), ""));
+  EXPECT_THAT(importing("Dice"), HasSubstr("the library has since gained"));
+  EXPECT_EQ(importing("Dice", {{"Prelude", 1}}), "0");
 }
 
 }  // namespace
