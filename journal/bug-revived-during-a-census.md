@@ -23,8 +23,21 @@ A packet makes a twin of it, a shortcut is answered "lost", and a region is deco
 
 **Cost.** One more major collection in a census that finds garbage, on a node where nothing changed meanwhile. A deposit can wait for one wave.
 
-**Left, by reading only.** Three narrower ways could still give a use to a dropped hold in the last wave: a fetch by a holder that is itself garbage, whose reply also resolves a live placeholder; a mention of a
-region that this node holds through a third, and has passed on to garbage; and a finding that shares a part with an evictable copy. None has been seen, and none has a test.
-The repairs that testers saw with no fault, on crowded cores, were not traced to a census.
-
 **Tests.** `Revival.*` in `tests/unit/graph/census_test.cc`. As a trial of twins, every second major collection doomed all that only other nodes held: 360 seeds of the simulator passed.
+
+## Four more ways
+
+The first three were known by reading. The fourth was found by going through every weak table. A model then showed each in a unit test, which acts at every hop of a census. None was seen on real nodes.
+
+| In the last wave | Fix |
+| --- | --- |
+| Garbage fetched, and the reply also resolved a live placeholder with a doomed copy | A doomed placeholder's fetch waits for the outcome, and no doomed extra is sent |
+| A mention revived a region that this node held through a third, and had passed on to garbage | The mention's hold is kept as a second, and takes over if the first is dropped |
+| A finding shared a part with a doomed copy, which was later evicted | Doomed parts are forgotten |
+| A memo table led a task to a doomed entry that was under way | So are doomed entries |
+
+A message that only names a doomed entry no longer confirms it, which would have kept it past the end, without its holds. That has no test of its own.
+
+Holding the fetch back at its source was rejected: the demand is a root there, and would outlive the end.
+
+**Cost.** A fetch can wait for one wave, if what was doomed proves live. **Tests.** `LastWave.*`.

@@ -383,6 +383,7 @@ Time GlobalHeap::step(Time now) {
   const uint64_t collections = parts.tables.heap.statistics().major_collections;
   parts.deposits.step();
   next = std::min(next, parts.census.step(now));
+  parts.fetcher.send_held_back();
   next = std::min(next, links.flush_all(now));
   next = std::min(next, parts.collection.step(now));
   return links.has_own() || parts.tables.heap.statistics().major_collections != collections ? now : next;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "graph/regions/mention.h"
+
 namespace lazuli::graph {
 namespace {
 
@@ -64,6 +66,8 @@ void Census::doom_unreached(const heap::Collector& collector) {
   tables_.regions.for_each(
       [&](Region& region) { region.has_doomed_hold = !region.is_own() && is_unreached(region.card); });
   tables_.regions.origins().sweep(collector);
+  tables_.findings.values().forget_unreached(collector);
+  tables_.machine.memo().forget_unreached(collector);
   has_doomed_ = true;
 }
 
@@ -130,6 +134,7 @@ void Census::end(Verdict verdict) {
   }
   const bool has_unreached = claims_.has_unreached();
   claims_.reset();
+  settle_second_holds(tables_, verdict == Verdict::Garbage);
   const size_t dropped = tables_.holds.end_doubts(verdict == Verdict::Garbage);
   spdlog::debug("a census ends after {} waves, with verdict {} and {} holds dropped", ended.last_wave,
                 static_cast<int>(verdict), dropped);
@@ -214,6 +219,7 @@ void Census::take_wave(Wave wave) {
     wave.findings = kChange;
   open_->wave = wave;
   open_->is_strict = wave.is_strict;
+  if (!wave.is_strict) settle_second_holds(tables_, false);
   if (!wave.is_strict && !has_dropped_) lift_doom();
 }
 

@@ -22,7 +22,9 @@
 //
 // Only its holders can find a doomed entry. A packet that names it makes a *twin*, a new copy or placeholder
 // under a new address, and a shortcut to it is answered "lost". A region's doomed objects are decoded again,
-// and a mention replaces its doomed hold. If the wave finds that it was live after all, only sharing is lost.
+// and a mention replaces its doomed hold. No finding or memo table leads to it, and a doomed placeholder's
+// fetch waits, since the reply might bring another node's doomed garbage. If the wave finds that it was live
+// after all, only sharing and a moment are lost.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

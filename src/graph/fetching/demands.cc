@@ -59,8 +59,9 @@ void Demands::add_spark(PeerId lender, Id request, Value thunk) {
 
 void Demands::on_fetch(PeerId from, Fetch fetch, std::optional<Value> subject) {
   const Entry entry = fetch.is_constant ? kNoEntry : tables_.directory.find(fetch.address);
-  if (!fetch.is_constant) tables_.holds.confirm(fetch.address);
-  for (const Address extra : fetch.extras) tables_.holds.confirm(extra);
+  if (!fetch.is_constant && (fetch.is_repair || !tables_.directory.is_hidden_from(entry, from)))
+    tables_.holds.confirm(fetch.address);
+  for (const Address extra : fetch.extras) tables_.holds.confirm_mention(extra);
   if (redirects_.redirect(from, fetch)) return;
   if (subject && is_dead_end(from, fetch, entry)) subject.reset();
   tables_.trees.name();

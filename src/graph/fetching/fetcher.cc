@@ -170,7 +170,24 @@ void Fetcher::send(Placeholder& record, PeerId to, Fetch fetch) {
   if (record.is_relayed()) fetch.serving = Fetch::Serving::Relay;
   if (fetch.budget_bytes == 0) size_fetch(tables_.placeholders, record, fetch);
 
+  if (is_doomed(record)) return held_back_.push_back({record.requests, std::move(fetch)});
   fetch.write(tables_.links, to);
+}
+
+bool Fetcher::is_doomed(const Placeholder& record) const {
+  const Entry entry = record.address ? tables_.directory.find(record.address) : kNoEntry;
+  return tables_.directory.is_doomed(entry) && tables_.placeholder_at(entry) == &record;
+}
+
+void Fetcher::send_held_back() {
+  std::erase_if(held_back_, [&](HeldBack& held) {
+    const Placeholder* record = tables_.placeholders.find(held.fetch.request);
+    if (record == nullptr || record->asked == kNoPeer || record->requests != held.requests) return true;
+    if (is_doomed(*record)) return false;
+    held.fetch.is_demanded = record->is_demanded();
+    held.fetch.write(tables_.links, record->asked);
+    return true;
+  });
 }
 
 void Fetcher::recall(Placeholder& record) {

@@ -49,6 +49,8 @@ class Fetcher {
   void fetch_ahead(Placeholder* record, bool grows);
   // Likewise, and the source declines unless it has the value.
   void look_at(Placeholder* record);
+  // The fetches of placeholders that were doomed, and have proved live. See Note [Doomed garbage].
+  void send_held_back();
   // Gives up on the open request, and tries the next way.
   void fail_over(Placeholder& record);
 
@@ -77,6 +79,12 @@ class Fetcher {
     size_t bytes = 0;
   };
 
+  struct HeldBack {
+    uint32_t requests = 0;  // As in its record.
+    Fetch fetch;
+  };
+
+  [[nodiscard]] bool is_doomed(const Placeholder& record) const;
   bool may_ask_unwanted(const Placeholder* record);
   Placeholder* open_record(Id request, PeerId peer);
   Reply read_reply(ByteReader& in, PeerId from, const Placeholder& asked, Value route);
@@ -102,6 +110,7 @@ class Fetcher {
   OpenWays open_ways_{tables_.placeholders};
   std::vector<Id> demanded_;
   std::vector<Id> repairs_;
+  std::vector<HeldBack> held_back_;
   bool has_loss_ = false;
 };
 

@@ -227,6 +227,13 @@ void EntryValues::forget_parts() {
   decltype(parts_)().swap(parts_);
 }
 
+void EntryValues::forget_unreached(const heap::Collector& collector) {
+  absl::erase_if(parts_, [&](const auto& part) {
+    Value object = part.second;
+    return !collector.survives(object);
+  });
+}
+
 // Equal objects have one name. Which of them it stands for must not depend on the order of a hash table.
 void EntryValues::sweep(heap::Collector& collector) {
   names_.sweep(collector, [&](Digest name) {

@@ -53,6 +53,8 @@ class EntryValues : private heap::Roots {
   // These two need a pause.
   void forget_parts();
   [[nodiscard]] size_t bytes() const { return 2 * names_.bytes(); }
+  // In a collection: the parts that it has not kept so far will be read anew.
+  void forget_unreached(const heap::Collector& collector);
 
  private:
   class Writer;

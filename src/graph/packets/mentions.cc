@@ -23,17 +23,16 @@ void Mentions::make_way_for_loan(Address address) {
 Mentions::Taken Mentions::take_reference(const Reference& reference, Place place) {
   Directory& directory = tables_.directory;
   const auto [address, sender, source, is_held, is_known, is_lazy, part_bytes] = reference;
-  tables_.holds.confirm(address);
+  tables_.holds.confirm_mention(address);
   const Entry entry = look_up(address);
   const Value old = entry == kNoEntry ? Value{} : look(tables_.machine, directory.value(entry));
   Placeholder* record = tables_.placeholders.of(old);
   if (entry != kNoEntry) note_sighting(directory.value(entry), place);
   // An evicted copy's placeholder may have another address of the value, which nothing holds any more.
-  // Nor does anything hold a loan that was let go here, while the sender has a hold elsewhere.
-  const bool is_stale =
-      record != nullptr && record->is_let_go &&
-      (record->address != address ||
-       (source == kSelf && record->role == Placeholder::Role::Loan && record->asked == kNoPeer));
+  // Nor does anything hold one that was let go here, while the sender names this node but has its hold
+  // elsewhere.
+  const bool is_stale = record != nullptr && record->is_let_go &&
+                        (record->address != address || (source == kSelf && record->asked == kNoPeer));
   if (entry == kNoEntry || is_lost(old) || is_stale) {
     // If the sender names this node as the source, then it has been collected here.
     Placeholder& made = tables_.placeholders.make({.address = address,

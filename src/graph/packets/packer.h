@@ -67,7 +67,7 @@ struct Plan {
     return number < sure_extras ? total_bytes : spare_bytes;
   }
   [[nodiscard]] bool skips(const Directory& directory, Entry extra) const {
-    return extra == kNoEntry || directory.is_hidden_from(extra, reader) ||
+    return extra == kNoEntry || directory.is_doomed(extra) ||
            (!resends && !is_in_step && directory.is_reader(extra, reader));
   }
 };

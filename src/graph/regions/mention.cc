@@ -1,9 +1,19 @@
 #include "graph/regions/mention.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "graph/tables.h"
 
 namespace lazuli::graph {
 namespace {
+
+void set_keeper(Tables& tables, Region& region, PeerId sender) {
+  region.has_doomed_hold = false;
+  Placeholder& keeper = tables.placeholders.make({.address = region.label.address, .source = sender}, {});
+  tables.placeholders.take_hold(keeper, sender, false);
+  tables.heap.write(region.card.pointer(Card::kKeeper), keeper.remote);
+}
 
 // A hold that is any good is kept, since the sender's may lead back to this node. But one on the home cannot,
 // and it frees the region that has kept this one so far. Nor can any, if no node holds the region here.
@@ -14,12 +24,12 @@ void take_hold(Tables& tables, Region& region, PeerId sender) {
   const bool is_better = sender == region.home()
                              ? region.has_doomed_hold || Card::is(follow(region.card.pointer(Card::kKeeper)))
                              : region.has_doomed_hold && !is_passed_on;
-  if (region.is_cut_off || (tables.regions.is_held(region) && !is_better))
-    return tables.placeholders.release(sender, address);
-  region.has_doomed_hold = false;
-  Placeholder& keeper = tables.placeholders.make({.address = address, .source = sender}, {});
-  tables.placeholders.take_hold(keeper, sender, false);
-  tables.heap.write(region.card.pointer(Card::kKeeper), keeper.remote);
+  if (!region.is_cut_off && (is_better || !tables.regions.is_held(region)))
+    return set_keeper(tables, region, sender);
+  std::vector<Regions::SecondHold>& seconds = tables.regions.second_holds();
+  if (region.has_doomed_hold && std::ranges::count(seconds, address, &Regions::SecondHold::address) == 0)
+    return seconds.push_back({address, sender});
+  tables.placeholders.release(sender, address);
 }
 
 }  // namespace
@@ -47,6 +57,14 @@ std::optional<RegionMention> mention_region(Tables& tables, Value value, PeerId 
   const bool is_relayed = relaying == Relaying::Always || (relaying == Relaying::IfCommon && is_common);
   return RegionMention{origin.region->label, origin.piece, span, directory.address(directory.name(value)),
                        is_relayed,           is_held};
+}
+
+// The sender was live. So if its hold led back to this node, the census would not have found garbage here.
+void settle_second_holds(Tables& tables, bool are_first_dropped) {
+  for (const auto [address, holder] : std::exchange(tables.regions.second_holds(), {})) {
+    Region* const region = are_first_dropped ? tables.regions.find(address) : nullptr;
+    region != nullptr ? set_keeper(tables, *region, holder) : tables.placeholders.release(holder, address);
+  }
 }
 
 Value take_mention(Tables& tables, const RegionMention& mention, PeerId sender, Value route) {

@@ -30,5 +30,8 @@ std::optional<RegionMention> mention_region(Tables& tables, Value value, PeerId 
 // Gives the object if this node has it, and otherwise a reference, whose route goes on with `route`. It reads
 // no field of an ordinary object.
 Value take_mention(Tables& tables, const RegionMention& mention, PeerId sender, Value route);
+// A mention cannot replace a doomed hold if the sender's might lead back to this node. It is then kept as a
+// second one, until the wave's outcome is known. See Note [Doomed garbage].
+void settle_second_holds(Tables& tables, bool are_first_dropped);
 
 }  // namespace lazuli::graph

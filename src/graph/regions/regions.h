@@ -54,6 +54,11 @@ class Regions : public machine::Opener {
     size_t slice_steps = 0;  // Of a seal, between two safe points.
   };
 
+  struct SecondHold {
+    Address address;
+    PeerId holder = kNoPeer;
+  };
+
   explicit Regions(Tables& tables);
   Regions(const Regions&) = delete;
   Regions& operator=(const Regions&) = delete;
@@ -112,6 +117,8 @@ class Regions : public machine::Opener {
   bool is_held(const Region& region) { return holder_of(region) != nullptr; }
   // The region that has that hold: itself, or one that is built on it.
   const Region* holder_of(const Region& region);
+  // See mention.h.
+  std::vector<SecondHold>& second_holds() { return second_holds_; }
   // The one that other nodes hold.
   Entry entry_of(const Region& region);
   static Address address_of_exit(const Region& region, uint32_t piece);
@@ -167,6 +174,7 @@ class Regions : public machine::Opener {
   std::vector<Address> full_outboxes_;                                // Their seals have begun.
   // By family: how many that were sealed unasked have been opened since, less those that have died first.
   absl::flat_hash_map<uint32_t, int64_t> foresight_;
+  std::vector<SecondHold> second_holds_;
   std::optional<std::vector<Region*>> unreached_;  // During a major collection.
 
   std::mutex mutex_;  // For the rest, outside a pause.

@@ -54,6 +54,10 @@ void Holds::confirm(Address address) {
   if (has_doubts()) confirm(directory_.find(address));
 }
 
+void Holds::confirm_mention(Address address) {
+  if (has_doubts() && !directory_.is_doomed(directory_.find(address))) confirm(address);
+}
+
 void Holds::confirm(Entry entry) {
   if (doubted_.erase(entry) > 0) confirmed_.push_back(directory_.address(entry));
 }

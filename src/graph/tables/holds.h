@@ -34,6 +34,8 @@ class Holds {
   std::vector<PeerId> doubt_all();
   // Ends the doubt about all the holds on an address.
   void confirm(Address address);
+  // Likewise, for a message that only names it, and so gives no use to what is doomed.
+  void confirm_mention(Address address);
   [[nodiscard]] bool has_confirmed() const { return !confirmed_.empty(); }
   std::vector<Address> take_confirmed() { return std::exchange(confirmed_, {}); }
   [[nodiscard]] bool has_doubts() const { return !doubted_.empty(); }

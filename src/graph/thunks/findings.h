@@ -51,6 +51,7 @@ class Findings : private machine::Interceptor, private heap::Roots {
   std::vector<Digest> names_of(std::span<const Value> objects);
 
   EntryExchange& exchange() { return exchange_; }
+  EntryValues& values() { return values_; }
   // Returns when to call it again.
   Time step(Time now);
   void shed();

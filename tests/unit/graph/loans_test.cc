@@ -210,5 +210,29 @@ TEST_F(Repair, WithoutARecipeTheValueIsLost) {
   EXPECT_EQ(machine::reason_of(value), machine::Reason::Lost);
 }
 
+// Node 2 still takes node 1 for the value's source, though that has dropped it, and then heard of it again.
+TEST(Loans, APlaceholderThatOnlyARecipeKeptDoesNotStandForANewMention) {
+  Heaps heaps(3);
+  const auto age = [&] {
+    for (int period = 0; period < 3; ++period) {
+      heaps.pass(2s);
+      heaps.collect_everywhere();
+    }
+  };
+  heap::Handle thunk = heaps[0].keep(heaps[0].spark({}));
+  heap::Handle borrowed = heaps.share(0, 1, thunk.get()).value;
+  heaps[1].force(borrowed.get());
+  const heap::Handle shortcut = heaps.share(0, 2, thunk.get()).value;
+  heaps[1].machine.resolve(std::exchange(borrowed, {}).get(), Value::small_word(7));
+  heaps[0].force(std::exchange(thunk, {}).get());
+  age();
+  const Heaps::Shared loan = heaps.share(1, 0, heaps.share(2, 1, shortcut.get()).value.get());
+  age();
+  const heap::Handle again = heaps.share(2, 1, shortcut.get()).value;
+  heaps[2].force(shortcut.get());
+  age();
+  EXPECT_EQ(heaps[1].force(again.get()), Value::small_word(7));
+}
+
 }  // namespace
 }  // namespace lazuli::graph
