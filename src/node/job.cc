@@ -393,6 +393,7 @@ void Job::note_neighbours(size_t room_bytes, size_t crowded_bytes, MachineUse::S
   }
   if (crowded_bytes > 0) crowded_bytes_ = std::max(crowded_bytes, ran_short_at_bytes_);
   machine_use_.note(used_bytes(), shortage);
+  has_been_large_ = has_been_large_ || used_bytes() >= kSmallJobBytes;
 }
 
 bool Job::is_crowded_by_other_programs(Duration most_age) const {

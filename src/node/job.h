@@ -78,6 +78,7 @@ class Job {
   // Of all evaluators.
   [[nodiscard]] Duration busy_time() const { return busy_; }
   [[nodiscard]] size_t used_bytes() const { return is_running() ? memory_.used_bytes() : 0; }
+  [[nodiscard]] bool has_been_large() const { return has_been_large_; }
   // Whether the machine lacks more than this run's other processes on it hold. A kill for want of memory is
   // then not the job's doing.
   [[nodiscard]] bool is_crowded_by_other_programs(Duration most_age) const;
@@ -166,6 +167,7 @@ class Job {
   Duration busy_{};
   wire::Notice::Memory memory_;
   size_t room_bytes_ = 0;  // As the worker was last told.
+  bool has_been_large_ = false;
   size_t crowded_bytes_ = 0;
   size_t ran_short_at_bytes_ = 0;  // What that was when a task or the run last ended here.
   uint64_t rooms_ordered_ = 0;

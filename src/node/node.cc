@@ -242,7 +242,9 @@ size_t Node::room_for(Job& job) const {
   const uint64_t uncrowded_bytes = store::uncrowded_bytes(limit_bytes, job.spec().limits().memory_bytes());
   bool is_crowded = room_bytes < uncrowded_bytes;
   MachineUse::Shortage shortage;
-  if (job.used_bytes() >= kSmallJobBytes && settings_.free_memory) {
+  // One that has just spilled is small only for the moment, and plans its next round by its room.
+  const bool is_large = job.used_bytes() >= kSmallJobBytes;
+  if ((is_large || job.has_been_large()) && settings_.free_memory) {
     const FreeMemory free = settings_.free_memory();
     // A major collection needs as much again as is live. That is kept free for an older job too.
     const size_t reach_bytes = job.used_bytes() + free.bytes() + younger_bytes;
@@ -251,7 +253,7 @@ size_t Node::room_for(Job& job) const {
     const size_t own_bytes =
         std::max((reach_bytes - std::min(reach_bytes, reserve_bytes)) / 2, kSmallJobBytes);
     is_crowded = is_crowded || (reserve_bytes > 0 && own_bytes < uncrowded_bytes);
-    room_bytes = std::min({room_bytes, reach_bytes / 2, own_bytes});
+    room_bytes = std::min({room_bytes, is_large ? reach_bytes / 2 : own_bytes, own_bytes});
     if (room_bytes < uncrowded_bytes && free.is_short()) shortage = {free.lacking_bytes(), room_bytes};
   }
   job.note_neighbours(room_bytes, is_crowded ? room_bytes : 0, shortage);

@@ -202,6 +202,26 @@ lazuli cluster up lab --nodes 1 --node-memory 1G
 """)
 
 
+def test_a_job_that_has_spilled_still_keeps_to_the_machines_free_memory(script):
+    script("""
+cat > Chunks.hs <<END
+import qualified Data.Vector.Unboxed as U
+main = do
+  n <- length <$> getContents
+  let chunks = [U.generate 8192 (+ i) | i <- [n .. 6000]]
+  print (sum (map U.sum chunks))
+  print (sum (map U.head chunks))
+END
+printf 'MemTotal: 2000000 kB\\nMemAvailable: 60000 kB\\n' > meminfo
+expected=$(lazuli eval Chunks.hs)
+mount --bind meminfo /proc/meminfo
+lazuli cluster up lab --nodes 1 --threads 1
+job=$(lazuli submit --time-limit 150 Chunks.hs)
+[ "$(lazuli result --wait $job)" = "$expected" ]
+lazuli status --json $job | python3 -c 'import json, sys; assert json.load(sys.stdin)["stats"]["spilled_bytes"] > 2e8'
+""")
+
+
 def test_a_job_does_not_fail_at_whatever_moment_the_machines_memory_comes_back(script):
     script(f"""
 available() {{ printf 'MemTotal: 2000000 kB\\nMemAvailable: %7d kB\\n' $1 1<> meminfo; }}
