@@ -28,9 +28,37 @@ Also K32. A thunk without a path finished on two nodes if an attempt of `minimis
 
 It costs such a search one dive, if it has to go on after all. The test is `Overruns.SoDoesAThunkThatASearchWaitsFor`. On real nodes, `TwiceInTrie.hs searched` finished it once in 43 jobs of 43.
 
+## A thunk in a large tree
+
+Also K32, from the manual's limits. In a trie of a million entries, one that takes about 0.1 s finished on three or four of four real nodes, in 4 jobs of 4.
+
+**Cause.** The search for a path had a tenth of the thunk's own time, so the thunk ended first.
+
+**Fix.** A node saves such a share of all its time, up to 4 million objects, and begins with that much. One search may spend it all, as far as its free memory allows. The entry then finished once in 4 jobs of 4.
+
+| Considered | Why not |
+| --- | --- |
+| Only for codes that are known to grow from copies | Built first, and the test still failed: a rare branch has a code of its own, which no sample shows |
+| No limit | Each thunk of 6 ms would stop its node for a walk of the whole tree |
+
+**Cost.** A pause of perhaps half a second, and then a share of the time while long thunks have no path. Three runs on 4x1, on a crowded machine, took these seconds, of which only the last row may be more than noise:
+
+| Program | Before | After |
+| --- | --- | --- |
+| `kalah 13 4000` | 5.4 to 9.8 | 7.4 to 9.6 |
+| `ones`, medium | 2.7 to 3.1 | 1.9 to 2.4 |
+| `chartparse`, medium | 2.0 to 3.2 | 3.0 to 3.5 |
+
+**Test.** `Overruns.SoDoesOneInALargeTree`.
+
+## A cheap thunk is no bug
+
+A test asked `duplicate_evaluations` to count a cheap thunk that each node evaluates. The design allows that evaluation, and the manual promises a count of 0 without a fault, so nothing could pass both.
+`test_a_cheap_one_finishes_at_most_once_on_each_node` checks what is promised.
+
 ## Still open
 
-| Case | What is left | What a fix needs | Test that is expected to fail |
-| --- | --- | --- | --- |
-| K32 | A thunk with no path, or whose path is found too late, has no home to ask. A joint and an overrun in a cycle cannot be set aside | A name for what only thunks reach. Not tried | None |
-| K32 | `duplicate_evaluations` does not count a cheap thunk that each node evaluates, as it may | A name for every thunk that grows from a copy, sent to one place. The counter would then not be 0 without a fault, as the manual and the campaign require. Not tried | `test_so_is_a_cheap_one` |
+| What is left | What a fix needs | Test that is expected to fail |
+| --- | --- | --- |
+| A tree that is too large for the search, or many such thunks at once | A path without a search: a word in each object that grows from a copy. Not tried | `Overruns.SoDoesOneInATreeThatFillsHalfOfItsNode` |
+| A thunk with no path has no home to ask. A joint and an overrun in a cycle cannot be set aside | A name for what only thunks reach. Not tried | None. Two programs that drop their tree first finished it once |

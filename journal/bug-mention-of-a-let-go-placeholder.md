@@ -10,3 +10,6 @@ when only a recipe kept that. The next mention named the node itself as the sour
 **Fix.** Such a mention makes a new placeholder, as it already did for a loan that was let go.
 
 **Test.** `Loans.APlaceholderThatOnlyARecipeKeptDoesNotStandForANewMention`. **Cost.** None.
+
+**The repairs on crowded cores.** Testers twice saw repairs there with no fault, and kept no logs. This bug could explain the job that also had detours. The other may have relieved a straggler, which counts among
+`repairs`. Five jobs on 48 nodes that shared four cores had none, so neither is shown.

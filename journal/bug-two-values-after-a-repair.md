@@ -25,4 +25,9 @@ read its element before the repair has one name there, and the lender another. S
 | By the function's address, with no name in it | Regions, bales and snapshots keep no addresses. After a restore, every node would have a table of its own for the rest of the job |
 | Keep the name in a kind of object that the observer does not read | It is the same exemption |
 
+No protocol can agree on the name, since the two evaluations may be on nodes that cannot reach each other, and neither may wait. So it would have to follow from the evaluation alone, and yet differ for
+any two functions. That leaves the function's contents, which may be unevaluated or infinite, or a record in every thunk of where it was made: a word and a digest for each allocation.
+
+What a program can see is tested instead. Where nodes do disagree on the name, the job still gives `eval`'s answer.
+
 **Tests.** `OneValue.*` in `tests/simulation/memo_test.cc`. `SoHasARepairedMemoisedFunction` is expected to fail.

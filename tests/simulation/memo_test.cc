@@ -167,17 +167,22 @@ TEST(Memo, ACacheThatIsTooSmallFailsNoJob) {
 }
 
 // The root takes live nodes for lost, so it evaluates again what they go on to finish.
+std::string disagreement_after_a_cut(Trial& trial, Duration delay, Observer::Exemptions exemptions) {
+  Observer observer(trial, exemptions);
+  const auto disagrees = [&] { return !observer.on_event(); };
+  trial.run_until_answered(trial.network().now() + delay, disagrees);
+  const size_t root = trial.root().value_or(0);
+  for (const size_t other : {(root + 1) % 3, (root + 2) % 3})
+    trial.network().cut_one_way(trial.address(other), trial.address(root));
+  trial.run_until_answered(trial.network().now() + 1min, disagrees);
+  return observer.disagreement();
+}
+
 std::string disagreement_after_repairs(const Program& program, Observer::Exemptions exemptions) {
   for (int seed = 1; seed <= 200; ++seed) {
     Trial trial(program, 3, 2ms, {}, seed);
-    Observer observer(trial, exemptions);
-    const auto disagrees = [&] { return !observer.on_event(); };
-    trial.run_until_answered(trial.network().now() + seed * 2ms, disagrees);
-    const size_t root = trial.root().value_or(0);
-    for (const size_t other : {(root + 1) % 3, (root + 2) % 3})
-      trial.network().cut_one_way(trial.address(other), trial.address(root));
-    trial.run_until_answered(trial.network().now() + 1min, disagrees);
-    if (!observer.disagreement().empty()) return observer.disagreement();
+    if (std::string seen = disagreement_after_a_cut(trial, seed * 2ms, exemptions); !seen.empty())
+      return seen;
   }
   return "";
 }
@@ -189,6 +194,19 @@ TEST(OneValue, ARepairedReportOfASearchHasANewAddress) {
 TEST(OneValue, SoHasARepairedMemoisedFunction) {
   const std::string seen = disagreement_after_repairs(memos("returned", 12), {.names_of_tables = false});
   KNOWN_BUG(EXPECT_EQ(seen, ""), "another value");
+}
+
+TEST(OneValue, AFunctionWithTwoTablesGivesOneAnswer) {
+  const Program program = memos("returned", 12);
+  int seen = 0;
+  for (int seed = 1; seed <= 200 && seen < 3; ++seed) {
+    Trial trial(program, 3, 2ms, {}, seed);
+    if (disagreement_after_a_cut(trial, seed * 2ms, {.names_of_tables = false}).empty()) continue;
+    ++seen;
+    trial.finish();
+    EXPECT_EQ(trial.answer(), program.evaluate()) << seed;
+  }
+  EXPECT_GT(seen, 0);
 }
 
 TEST(Memo, ASearchWithMemoisedCostsOutlivesADeath) {

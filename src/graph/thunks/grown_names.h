@@ -30,6 +30,7 @@ class GrownNames {
   [[nodiscard]] std::vector<heap::Handle> handles() const;
   // Whether it had met all that there is when it ended.
   [[nodiscard]] bool is_whole() const { return is_whole_; }
+  [[nodiscard]] int64_t objects_met() const { return std::ssize(visits_); }
   [[nodiscard]] std::optional<Name> name_of(Value blackhole) const;
   // Whether its path leads through data that has its home here, and which the copy may only have found.
   [[nodiscard]] bool is_below_own_data(Value blackhole) const;

@@ -19,6 +19,9 @@ constexpr Duration kAllowedBlame = 3ms;
 constexpr Duration kMostBlame = 1ms;
 // A search visits an object for so much blame, which takes about a tenth as long.
 constexpr Duration kBlamePerObject = 400ns;
+constexpr Duration kMostSaved = (4 << 20) * kBlamePerObject;
+// A search takes up to a third of that.
+constexpr size_t kFreeBytesPerObject = 256;
 // At one look, of the codes that are in no copy's family.
 constexpr int kMostStrangers = 4;
 
@@ -98,6 +101,15 @@ void Overruns::step() {
   }
 }
 
+int64_t Overruns::spare_objects() {
+  const Time now = tables_.host.now();
+  saved_since_ = std::max(saved_since_, now - kMostSaved);
+  const size_t limit_bytes = tables_.heap.limit_bytes();
+  const size_t free_bytes = limit_bytes - std::min(limit_bytes, tables_.heap.statistics().live_bytes);
+  return std::clamp<int64_t>((now - saved_since_) / kBlamePerObject, 0,
+                             static_cast<int64_t>(free_bytes / kFreeBytesPerObject));
+}
+
 void Overruns::examine(Suspect& suspect) {
   const Origin origin = origin_of(suspect.thunk, suspect.code);
   if (origin != Origin::kUnknown) {
@@ -107,7 +119,9 @@ void Overruns::examine(Suspect& suspect) {
     return;
   }
   const int64_t budget = suspect.blame / kBlamePerObject;
-  const GrownNames names(tables_, suspect.thunk, budget);
+  const int64_t spare = spare_objects();
+  const GrownNames names(tables_, suspect.thunk, budget + spare);
+  saved_since_ += std::clamp<int64_t>(names.objects_met() - budget, 0, spare) * kBlamePerObject;
   bool has_stopped = false;
   if (has_path(suspect.thunk, suspect.code, names)) {
     has_stopped = stop(suspect.thunk, &names);

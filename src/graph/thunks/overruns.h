@@ -7,6 +7,9 @@
 // it. If it grew from a copy, that address and a path do: see grown_names.h. A joint never overruns: see Note
 // [Joints].
 //
+// The search for a path must end before the thunk does, however large the tree. So a node saves a share of
+// all its time for such searches, and one may spend all of that at once.
+//
 // A rare branch may leave a code that no sample has shown. So a few thunks of any code further in are blamed
 // too. Each search that finds nothing for one doubles what the next thunk of its code may take.
 //
@@ -70,6 +73,8 @@ class Overruns : private heap::Roots {
   void look(machine::TaskId task, Duration worked);
   [[nodiscard]] std::optional<CodeNumber> code_at(uint32_t return_address) const;
   [[nodiscard]] Duration allowed_blame(CodeNumber code) const;
+  // How many objects a search may visit beyond what its thunk has paid for.
+  int64_t spare_objects();
   void examine(Suspect& suspect);
   [[nodiscard]] Origin origin_of(Value thunk, CodeNumber code) const;
   [[nodiscard]] bool has_path(Value thunk, CodeNumber code, const GrownNames& names) const;
@@ -81,6 +86,7 @@ class Overruns : private heap::Roots {
   Tables& tables_;
   std::vector<std::pair<uint32_t, CodeNumber>> starts_;  // Of the thunks' procedures, in order.
   std::vector<Duration> patience_;                       // By code, while it is in no copy's family.
+  Time saved_since_ = Time::min();
   std::atomic<bool> is_due_ = false;
   std::mutex mutex_;
   Duration blamed_{};
