@@ -132,7 +132,7 @@ TEST_F(MemoOnDisk, ARecursionWhoseEntriesFitThereHasItsAnswer) {
 }
 
 TEST_F(MemoOnDisk, SoHasOneWithLongValues) {
-  start("long", 11, 16 << 20);
+  start("long", 13, 64 << 20);
   ASSERT_TRUE(run());
   EXPECT_EQ(cluster_->answer(), program_->evaluate());
 }
