@@ -78,7 +78,7 @@ void Outbox::emit(Lane& lane, std::string& out, size_t room) {
   lane.offset = 0;
 }
 
-void Outbox::drop_all_but(uint64_t incarnation) {
+void Outbox::drop_all_but(Incarnation incarnation) {
   for (Lane* lane : {&urgent_, &bulk_}) {
     lane->entries.remove_if([&](const Entry& entry) {
       if (entry.incarnation == 0 || entry.incarnation == incarnation) return false;

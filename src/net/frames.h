@@ -39,7 +39,7 @@ struct Hello {
 class Outbox {
  public:
   struct Entry {
-    uint64_t incarnation = 0;  // Whom it is for; 0 is anyone.
+    Incarnation incarnation;  // Whom it is for; 0 is anyone.
     Channel channel{};
     Time release{};  // It waits until then, when a slow link is emulated.
     std::string bytes;
@@ -50,7 +50,7 @@ class Outbox {
   // the messages that it has begun.
   void fill(std::string& out, size_t limit, Time now, bool finishing);
   // Only between messages.
-  void drop_all_but(uint64_t incarnation);
+  void drop_all_but(Incarnation incarnation);
   void clear() { *this = {}; }
 
   [[nodiscard]] bool empty() const { return urgent_.entries.empty() && bulk_.entries.empty(); }

@@ -34,14 +34,14 @@ struct Link {
   }
 
   Peer key;
-  uint64_t incarnation = 0;  // Whom its greeted connections reach. 0 when it has none.
+  Incarnation incarnation;  // Whom its greeted connections reach. 0 when it has none.
   Identity identity;
   // Two, when both sides dialled at once. Each side writes to one of them until that one is finished.
   absl::InlinedVector<Line*, 2> lines;
   Line* writer = nullptr;
   Outbox outbox;
   bool congested = false;
-  std::map<uint64_t, int> watches;  // By incarnation; 0 is any.
+  std::map<Incarnation, int> watches;  // By incarnation; 0 is any.
   // Breaks that the process has not been told of. Until it is, what it sends belongs to the old link.
   int unreported_breaks = 0;
   LinkMeter meter;

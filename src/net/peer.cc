@@ -46,10 +46,12 @@ std::string Address::str() const { return fmt::format("{}:{}", host(), port); }
 Peer Peer::read(ByteReader& in) {
   uint64_t packed = 0;
   std::memcpy(&packed, in.raw(kAddressBytes).data(), kAddressBytes);
-  return {{static_cast<uint32_t>(packed), static_cast<uint16_t>(packed >> 32)}, in.word()};
+  return {{static_cast<uint32_t>(packed), static_cast<uint16_t>(packed >> 32)}, {in.word(), in.word()}};
 }
 
 Peer Peer::from_bytes(std::string_view raw) {
+  if (raw.size() + sizeof(uint64_t) == kWireBytes)
+    return from_bytes(std::string(raw).append(sizeof(uint64_t), '\0'));
   if (raw.size() != kWireBytes) throw Error("malformed data: a peer of {} bytes", raw.size());
   ByteReader in(raw);
   return read(in);
@@ -58,7 +60,8 @@ Peer Peer::from_bytes(std::string_view raw) {
 void Peer::write(ByteWriter& out) const {
   const uint64_t packed = address.ip | (uint64_t{address.port} << 32);
   out.raw({reinterpret_cast<const char*>(&packed), kAddressBytes});
-  out.word(incarnation);
+  out.word(incarnation.low);
+  out.word(incarnation.high);
 }
 
 std::string Peer::bytes() const {
@@ -67,6 +70,6 @@ std::string Peer::bytes() const {
   return out.take();
 }
 
-std::string Peer::str() const { return fmt::format("{}/{:016x}", address.str(), incarnation); }
+std::string Peer::str() const { return fmt::format("{}/{:016x}", address.str(), incarnation.low); }
 
 }  // namespace lazuli::net

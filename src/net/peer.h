@@ -39,16 +39,27 @@ struct Address {
   }
 };
 
-// One life of one process. The incarnation is random at each start, and never 0.
+// Random at each start of a process, and never 0. Nothing else tells its values from its predecessor's: see
+// docs/identities.md.
+struct Incarnation {
+  constexpr Incarnation(uint64_t low = 0, uint64_t high = 0) : low(low), high(high) {}
+
+  uint64_t low;  // Enough for a seed, or a hint.
+  uint64_t high;
+
+  auto operator<=>(const Incarnation&) const = default;
+};
+
+// One life of one process.
 struct Peer {
   Address address;
-  uint64_t incarnation = 0;
+  Incarnation incarnation;
 
-  static constexpr size_t kWireBytes = 14;
+  static constexpr size_t kWireBytes = 22;
 
   // Whoever listens at the address, in any incarnation. Its replies name its real incarnation.
   static constexpr Peer any_at(Address address) { return {address, 0}; }
-  // Both throw Error on malformed input.
+  // Both throw Error on malformed input. The second also reads what releases up to 0.5.0 stored.
   static Peer read(ByteReader& in);
   static Peer from_bytes(std::string_view raw);
 
@@ -62,7 +73,7 @@ struct Peer {
 
   template <typename H>
   friend H AbslHashValue(H state, const Peer& peer) {
-    return H::combine(std::move(state), peer.address, peer.incarnation);
+    return H::combine(std::move(state), peer.address, peer.incarnation.low, peer.incarnation.high);
   }
 };
 

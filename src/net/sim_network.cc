@@ -95,7 +95,7 @@ class SimNetwork::World {
   Process& start(const Address& address, const Factory& factory, const Identity& identity) {
     stop(address, /*powered=*/true);
     unpowered_.erase(address);
-    Host& host = hosts_.emplace_back(*this, Peer{address, random_() | 1}, identity);
+    Host& host = hosts_.emplace_back(*this, Peer{address, {random_() | 1, hosts_.size()}}, identity);
     live_[address] = &host;
     host.process = factory(host);
     host.wake();
@@ -321,8 +321,9 @@ class SimNetwork::World {
     if (tap_) tap_(host.peer.address, message);
     ++messages_;
     bytes_ += message.bytes.size();
-    for (const uint64_t part : {static_cast<uint64_t>(now_.time_since_epoch().count()), host.peer.incarnation,
-                                message.from.incarnation, uint64_t{message.bytes.size()}}) {
+    for (const uint64_t part :
+         {static_cast<uint64_t>(now_.time_since_epoch().count()), host.peer.incarnation.low,
+          message.from.incarnation.low, uint64_t{message.bytes.size()}}) {
       fingerprint_ = (fingerprint_ ^ part) * 0x100000001b3;
     }
     host.process->on_message(std::move(message), now_);

@@ -11,8 +11,8 @@ constexpr size_t kMostHeldBytes = size_t{32} << 10;
 constexpr Duration kFirstBackoff = 1ms;
 constexpr int kMostDoublings = 6;
 
-uint64_t random_incarnation() {
-  uint64_t value = 0;
+Incarnation random_incarnation() {
+  Incarnation value;
   while (value == 0) LAZULI_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(&value), sizeof value) == 1);
   return value;
 }

@@ -120,7 +120,7 @@ void Switchboard::check_name(const Peer& caller, uint32_t ip) const {
 
 // Makes a line, whose peer has just said who it is, one of the link's.
 void Switchboard::adopt(Link& link, Line& line, const Hello& hello) {
-  const uint64_t incarnation = hello.sender.incarnation;
+  const Incarnation incarnation = hello.sender.incarnation;
   bool missed_break = false;
   if (!link.key.is_client() && (hello.epoch > 0 || history_.contains(link.key.address))) {
     History& past = history_[link.key.address];

@@ -175,7 +175,7 @@ void BlockExchange::on_supply(const net::Peer& from, RunId id, const wire::Suppl
   const auto count = static_cast<uint64_t>(supply.others_size());
   for (uint64_t i = 0; i < std::min<uint64_t>(count, kMaxCopies); ++i) {
     run.sources.push_front(net::Peer::from_bytes(
-        supply.others(static_cast<int>((i + transport_.self().incarnation % count) % count))));
+        supply.others(static_cast<int>((i + transport_.self().incarnation.low % count) % count))));
   }
   accept_answer(run, worker::unpack_blocks(packed));
 }

@@ -78,8 +78,8 @@ class Node : public net::Process, private store::NodeLink::Listener {
   Vault spare_vault_{settings_.snapshots.spare_vault, [this] { transport_.wake(); }};
   Partners partners_{transport_, store_, std::bind_front(&Keeper::serve, &keeper_)};
   Keeper keeper_{transport_, partners_, {&vault_, &spare_vault_}};
-  Sweeper sweeper_{vault_, store_, transport_.self().incarnation};
-  Sweeper spare_sweeper_{spare_vault_, store_, transport_.self().incarnation};
+  Sweeper sweeper_{vault_, store_, transport_.self().incarnation.low};
+  Sweeper spare_sweeper_{spare_vault_, store_, transport_.self().incarnation.low};
   CoreShares cores_;
   Context context_;
   std::map<RunId, std::unique_ptr<Job>> jobs_;

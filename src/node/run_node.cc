@@ -151,7 +151,7 @@ void run_node(const NodeOptions& options, Zygote& zygote) {
   const net::StopSignals signals(*transport);
   sched::RealClock clock;
   CrashRecord crashes(options.data_dir.empty() ? std::filesystem::path() : options.data_dir / "crash",
-                      transport->self().incarnation);
+                      transport->self().incarnation.low);
   const Settings settings = make_settings(options, crashes.previous(), workers);
   Node node(*transport, settings, clock, workers);
 

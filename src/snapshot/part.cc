@@ -9,7 +9,7 @@
 namespace lazuli::snapshot {
 namespace {
 
-constexpr uint32_t kFormatVersion = 5;
+constexpr uint32_t kFormatVersion = 6;
 
 // A simulation must repeat, but what a part compresses to depends on where objects lie, and on the dead words
 // of stacks. So it is filled up to a size that depends on neither.

@@ -54,7 +54,7 @@ Task<> Membership::keep_measuring() {
 Task<> Membership::stay_joined() {
   Executor& executor = rpc_.executor();
   Request request;
-  size_t replica = (rpc_.transport().self().incarnation + 1) % replicas_.size();
+  size_t replica = (rpc_.transport().self().incarnation.low + 1) % replicas_.size();
   Duration backoff = kMinBackoff;
   for (size_t tries = 1; !leaving_; ++tries) {
     replica_ = net::Peer::any_at(replicas_[replica]);

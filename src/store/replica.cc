@@ -15,7 +15,7 @@ bool is_for_replicas(Request::BodyCase body) { return body >= Request::kWrite; }
 Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Disk& disk, Compiler& compiler)
     : disk_(disk),
       compiler_(compiler),
-      random_(transport.self().incarnation),
+      random_(transport.self().incarnation.low),
       clock_{executor_, settings.unix_offset},
       rpc_(transport, executor_),
       peers_(transport, settings.replicas),

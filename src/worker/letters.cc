@@ -11,7 +11,7 @@ namespace lazuli::worker {
 namespace {
 
 constexpr size_t kLabelBytes = sizeof(Letter::Label);
-static_assert(kLabelBytes == 40, "a label has no padding");
+static_assert(kLabelBytes == 48, "a label has no padding");
 
 // The node adds the run's id to a message.
 constexpr size_t kSpareBytes = 16;

@@ -32,7 +32,7 @@ struct Letter {
     // Taken apart, since padding would carry some of the writer's memory.
     uint32_t ip = 0;
     uint32_t port = 0;
-    uint64_t incarnation = 0;
+    net::Incarnation incarnation;
     net::LinkEstimate estimate;  // From the node: of the link to the peer.
   };
 

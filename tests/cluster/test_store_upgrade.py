@@ -33,7 +33,7 @@ def old_store(tmp_path, commit):
     return replicas, ada, facts
 
 
-@pytest.mark.parametrize("commit", ["cb4f119", "c0a3d64", "9238bc0", "80d3484f", "cd8af6dc"])
+@pytest.mark.parametrize("commit", ["cb4f119", "c0a3d64", "9238bc0", "80d3484f", "cd8af6dc", "50b750d0"])
 def test_an_old_store_opens_whole(tmp_path, program, commit):
     replicas, ada, facts = old_store(tmp_path, commit)
     held = replicas.records(0)
@@ -43,7 +43,7 @@ def test_an_old_store_opens_whole(tmp_path, program, commit):
             time.sleep(milliseconds / 1000)
             replicas.stop(0, how=signal.SIGKILL)
         replicas.up(*ALL)
-        wait_for(lambda: all(sql(replicas.file(number), "PRAGMA user_version") == [(3,)] for number in ALL),
+        wait_for(lambda: all(sql(replicas.file(number), "PRAGMA user_version") == [(4,)] for number in ALL),
                  "a version that earlier releases refuse")
         replicas.stop(*ALL, how=signal.SIGKILL)
         replicas.up(*ALL)
@@ -51,6 +51,9 @@ def test_an_old_store_opens_whole(tmp_path, program, commit):
         assert not any("error" in replicas.log(number) for number in ALL)
         replicas.replace(1)
         replicas.node()
+        if "running" in facts:
+            wait_for(lambda: replicas.status(facts["running"])["stats"]["later_runs"] > 0, "a new root")
+            replicas.ok("cancel", facts["running"])
         assert ada.ok("result", SAVED) == "0123456789" * 1700
         assert "no" in ada.fails(1, "result", FAILED)
         assert ada.ok("result", "--wait", QUEUED) == "17000\n"

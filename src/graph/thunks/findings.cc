@@ -42,7 +42,7 @@ bool are_alike(Value first, Value second) {
 Findings::Findings(Tables& tables)
     : tables_(tables),
       budget_{memo::Budget::bytes_beside(0, tables.heap.limit_bytes())},
-      table_(budget_, WriteOnceTable::Marks::kClaims, tables.options.self.incarnation),
+      table_(budget_, WriteOnceTable::Marks::kClaims, tables.options.self.incarnation.low),
       values_(tables.heap, table_),
       exchange_(tables.options, tables.host, tables.counters, table_, {static_cast<char>(Letter::kFindings)}),
       names_(tables.heap),

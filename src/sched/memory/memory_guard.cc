@@ -49,7 +49,7 @@ void MemoryGuard::set_roster(const Roster& roster, const net::Peer& self, size_t
     if (const size_t place = (own + step) % roster.size(); roster.is_present(place))
       nodes.push_back(roster.at(place));
   }
-  spiller_.set_peers(nodes, self.incarnation);
+  spiller_.set_peers(nodes, self.incarnation.low);
   nodes.insert(nodes.begin(), roster.at(own));
   global_heap_.set_nodes(nodes.size());
   global_heap_.set_key_owners(std::move(nodes));

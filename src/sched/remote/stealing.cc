@@ -71,7 +71,7 @@ Stealing::Stealing(Scheduler& scheduler, graph::GlobalHeap& heap, Bundles& bundl
       host_(host),
       self_(self),
       code_(code),
-      random_(self.incarnation + now.time_since_epoch().count()) {}
+      random_(self.incarnation.low + now.time_since_epoch().count()) {}
 
 void Stealing::set_roster(const Roster& roster, const std::optional<net::Peer>& first_victim) {
   const size_t place = roster.place_of(self_).value_or(0);

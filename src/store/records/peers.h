@@ -30,7 +30,7 @@ class Peers {
  private:
   std::vector<net::Address> addresses_;
   size_t self_ = 0;
-  std::array<uint64_t, kReplicas> incarnations_{};
+  std::array<net::Incarnation, kReplicas> incarnations_;
   std::vector<net::Watch> watches_;
 };
 

@@ -31,7 +31,7 @@ bool is_change(const Request& request) {
 ReplicaCaller::ReplicaCaller(Rpc& rpc, std::vector<net::Address> replicas)
     : rpc_(rpc), replicas_(std::move(replicas)) {
   if (replicas_.empty()) throw Error("the cluster has no replicas");
-  prefer(rpc_.transport().self().incarnation);
+  prefer(rpc_.transport().self().incarnation.low);
 }
 
 void ReplicaCaller::prefer(uint64_t choice) {

@@ -140,7 +140,7 @@ void Dispatcher::save_spending(Job& job) {
 bool Dispatcher::awaits_evidence(const Job& job) const {
   if (job.crashes.empty() || !job.root || !job.root->lost) return false;
   const Root& root = *job.root;
-  if (job.crashes.contains(root.node.incarnation)) return false;
+  if (job.crashes.contains(root.node.incarnation.low)) return false;
   if (root.lease.starts() < kMaxCrashes || now() - root.heard >= kLongestWaitForEvidence) return false;
   return std::ranges::none_of(roster_.nodes(), [&](const auto& entry) {
     return entry.first != root.node && entry.second.name() == root.lease.node_name();
@@ -303,7 +303,7 @@ Lease Dispatcher::next_lease(const Job& job) const {
         old.heard - old.since < kYoungRoot && counter(old.report.stats(), "snapshots") == 0;
     if (old.seen_alive) lease.set_quick_restarts(was_futile ? lease.quick_restarts() + 1 : 0);
     lease.set_failed_starts(old.report.obstacle().empty() ? 0 : lease.failed_starts() + 1);
-    lease.add_failed_on(old.node.incarnation);
+    lease.add_failed_on(old.node.incarnation.low);
     // The hindrance may be the root's own.
     const double hindered_seconds = old.report.progress().hindered_seconds();
     if (lease.failed_starts() == 0 && hindered_seconds <= lease.hindered_seconds() &&

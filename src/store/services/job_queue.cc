@@ -63,7 +63,7 @@ uint64_t node_bytes(const Stats& stats) {
 
 uint64_t affinity(const Hash& program, const net::Peer& node) {
   constexpr uint64_t kOddConstant = 0x9e3779b97f4a7c15;
-  return (program.prefix() ^ node.incarnation) * kOddConstant;
+  return (program.prefix() ^ node.incarnation.low) * kOddConstant;
 }
 
 }  // namespace
@@ -383,7 +383,7 @@ std::optional<net::Peer> JobQueue::choose_node(
     if (waits_for_thread && use.roots >= threads) continue;
     const auto recent = users_.size() > 1 ? recent_roots_.find({job.user, node}) : recent_roots_.end();
     const std::tuple candidate{!fits(job, node, taken),
-                               std::ranges::count(failed_on, node.incarnation),
+                               std::ranges::count(failed_on, node.incarnation.low),
                                use.narrow_roots / threads,
                                state.is_preemptible(),
                                recent == recent_roots_.end() ? Time::min() : recent->second,

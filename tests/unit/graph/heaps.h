@@ -67,7 +67,8 @@ class Heaps {
     void send(const net::Peer& to, std::string bytes, net::Priority priority) override {
       largest_message_bytes = std::max(largest_message_bytes, bytes.size());
       const bool is_stuck = heaps_.is_bulk_stuck_ && priority == net::Priority::kBulk;
-      (is_stuck ? heaps_.stuck_ : heaps_.queue_).push_back({index_, to.incarnation - 1, std::move(bytes)});
+      (is_stuck ? heaps_.stuck_ : heaps_.queue_)
+          .push_back({index_, to.incarnation.low - 1, std::move(bytes)});
     }
     void watch(const net::Peer&) override {}
     void unwatch(const net::Peer&) override {}

@@ -218,7 +218,7 @@ class Exchanges : public testing::Test {
         : all(all), options{.self = Heaps::peer(index), .root = Heaps::peer(0)} {}
     void send(const net::Peer& to, std::string bytes, net::Priority) override {
       all.longest_letter_bytes_ = std::max(all.longest_letter_bytes_, bytes.size());
-      all.letters_.emplace_back(options.self, to.incarnation - 1, std::move(bytes));
+      all.letters_.emplace_back(options.self, to.incarnation.low - 1, std::move(bytes));
     }
     void watch(const net::Peer&) override {}
     void unwatch(const net::Peer&) override {}
@@ -232,7 +232,7 @@ class Exchanges : public testing::Test {
     Options options;
     Counters counters;
     memo::Budget budget{256 * kMiB};
-    WriteOnceTable table{budget, kClaims, options.self.incarnation};
+    WriteOnceTable table{budget, kClaims, options.self.incarnation.low};
     EntryExchange exchange{options, *this, counters, table};
   };
 

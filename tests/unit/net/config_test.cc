@@ -56,10 +56,17 @@ TEST(Credential, EachNameAndSerialHasItsOwnKey) {
 }
 
 TEST(Peer, RoundTrips) {
-  const Peer peer{Address::parse("10.1.2.3:65535"), 0x0123456789abcdef};
+  const Peer peer{Address::parse("10.1.2.3:65535"), {0x0123456789abcdef, 7}};
   EXPECT_EQ(Peer::from_bytes(peer.bytes()), peer);
   EXPECT_EQ(peer.address.str(), "10.1.2.3:65535");
   EXPECT_THROW(Peer::from_bytes("short"), Error);
+}
+
+TEST(Peer, OneThatWasStoredWithAShortIncarnationIsReadAndIsNoLaterProcess) {
+  const Peer peer{Address::loopback(1), {5, 7}};
+  const Peer old = Peer::from_bytes(peer.bytes().substr(0, 14));
+  EXPECT_EQ(old, (Peer{peer.address, 5}));
+  EXPECT_NE(old, peer);
 }
 
 }  // namespace

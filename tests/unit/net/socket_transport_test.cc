@@ -183,6 +183,18 @@ TEST(Sockets, ARestartedPeerGetsNothingThatWasMeantForItsLastLife) {
   EXPECT_THAT(reborn.history, ::testing::Each("fresh"));
 }
 
+TEST(Sockets, NorDoesOneThatHasTheSameFirst64Bits) {
+  Station a;
+  Station b;
+  const Peer old = Peer::from_bytes(b.peer().bytes().substr(0, 14));
+  ASSERT_TRUE(run_until({&a, &b}, [&] {
+    a.say(old, "stale");
+    a.say(b.peer(), "fresh");
+    return !b.messages.empty();
+  }));
+  EXPECT_THAT(b.history, ::testing::Each("fresh"));
+}
+
 TEST(Sockets, ARestartedPeerIsNotToldOfTheBreakThatEndedItsLastLife) {
   Station a;
   auto b = std::make_unique<Station>();
@@ -246,7 +258,7 @@ struct Counter : Station {
   }
 
   Peer other;
-  std::mt19937 random{static_cast<uint32_t>(peer().incarnation)};
+  std::mt19937 random{static_cast<uint32_t>(peer().incarnation.low)};
   int next = 0;
   std::array<int, 2> last{-1, -1};
   std::array<bool, 2> excused{};

@@ -92,7 +92,7 @@ TEST(Roots, AJobThatKillsEveryRootFailsAfterTenTries) {
     const size_t root = world.root_of(job);
     Crash crash;
     crash.set_job(bytes_of(job));
-    crash.set_incarnation(world.network.transport(World::node_address(root)).self().incarnation);
+    crash.set_incarnation(world.network.transport(World::node_address(root)).self().incarnation.low);
     crash.set_cause("crashed");
     world.nodes[root] = &world.network.emplace<ToyNode>(World::node_address(root), world.store.addresses(),
                                                         std::to_string(root), world.log, crash);

@@ -41,7 +41,7 @@ TEST_F(Letters, OfAnySizeArriveWholeAndInOrder) {
   const Descriptor for_writer(eventfd(0, 0));
   const std::jthread writing([&] {
     for (size_t number = 0; number < kCount; ++number) {
-      Letter letter = Letter::about(Letter::Kind::kMessage, {{1, 2}, number});
+      Letter letter = Letter::about(Letter::Kind::kMessage, {{1, 2}, {number, ~number}});
       letter.body = body_of(number);
       writer.post(std::move(letter));
       for (;; await(for_writer)) {
@@ -54,7 +54,7 @@ TEST_F(Letters, OfAnySizeArriveWholeAndInOrder) {
     await(for_reader);
     reader.look();
     for (; const std::optional<Letter> letter = reader.take(); ++number) {
-      EXPECT_EQ(letter->peer(), (net::Peer{{1, 2}, number}));
+      EXPECT_EQ(letter->peer(), (net::Peer{{1, 2}, {number, ~number}}));
       EXPECT_EQ(letter->body, body_of(number));
     }
     if (reader.release()) eventfd_write(for_writer.get(), 1);
