@@ -42,15 +42,35 @@ std::optional<Hash> only_one(const std::vector<store::JobStatus>& jobs, std::str
   throw ExitError(kWrongUsage, message);
 }
 
-}  // namespace
-
-std::optional<Hash> find_job(store::Client& client, const std::string& name) {
+store::JobList list_with_key(store::Client& client, const std::string& key) {
   store::Commit named;
-  store::set_key(named, name);
-  store::JobList list = name.empty() ? store::JobList() : list_all(client, {.key = named.key()});
+  store::set_key(named, key);
+  store::JobList list = key.empty() ? store::JobList() : list_all(client, {.key = named.key()});
   std::erase_if(list.jobs, [&](const store::JobStatus& job) {
     return named.is_origin_given() && store::job_id(job.user(), named).view() != job.id();
   });
+  return list;
+}
+
+// The deleted job with that name, if one with the key has resumed it.
+std::optional<Hash> find_forerunner(store::Client& client, const std::string& name, const std::string& key) {
+  if (key.empty()) return std::nullopt;
+  const std::set<std::string> deleted = list_with_key(client, name).ids_of_deleted;
+  std::set<Hash> found;
+  for (const store::JobStatus& heir : list_with_key(client, key).jobs) {
+    if (heir.resumes().empty()) continue;
+    const Hash id = Hash::from_bytes(heir.resumes());
+    if (deleted.empty() ? is_start_of_id(name) && id.hex().starts_with(absl::AsciiStrToLower(name))
+                        : deleted.contains(heir.resumes()))
+      found.insert(id);
+  }
+  return found.size() == 1 ? std::optional(*found.begin()) : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<Hash> find_job(store::Client& client, const std::string& name) {
+  store::JobList list = list_with_key(client, name);
   // The cluster key sees everyone's keys, and means its own first.
   const auto is_of_a_user = [](const store::JobStatus& job) { return job.user() != store::kOperator; };
   if (!std::ranges::all_of(list.jobs, is_of_a_user) ||
@@ -75,8 +95,8 @@ std::optional<Hash> find_job(store::Client& client, const std::string& name) {
   return only_one(list.jobs, "start with " + name);
 }
 
-void with_job(store::Client& client, const std::string& name,
-              const std::function<void(const Hash&)>& action) {
+void with_job(store::Client& client, const std::string& name, const std::function<void(const Hash&)>& action,
+              const std::string& heirs_key) {
   if (name.size() == kIdDigits && is_start_of_id(name)) {
     const Hash id = Hash::from_hex(absl::AsciiStrToLower(name));
     try {
@@ -86,7 +106,8 @@ void with_job(store::Client& client, const std::string& name,
       if (error.what() != store::no_such_job_message(id.hex())) throw;
     }
   }
-  const std::optional<Hash> job = find_job(client, name);
+  std::optional<Hash> job = find_job(client, name);
+  if (!job) job = find_forerunner(client, name, heirs_key);
   if (!job) throw Error("{}", store::no_such_job_message(printable(name)));
   action(*job);
 }

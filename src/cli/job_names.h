@@ -14,7 +14,9 @@ inline constexpr const char* kJobHelp = "The job's id, the start of it, or its -
 // Throws ExitError if the name fits several jobs, or if the store cannot tell.
 std::optional<Hash> find_job(store::Client& client, const std::string& name);
 
-// Throws Error if there is no such job. A whole id costs no look-up.
-void with_job(store::Client& client, const std::string& name, const std::function<void(const Hash&)>& action);
+// Throws Error if there is no such job. A whole id costs no look-up. A deleted job keeps its names if one
+// with `heirs_key` has resumed it.
+void with_job(store::Client& client, const std::string& name, const std::function<void(const Hash&)>& action,
+              const std::string& heirs_key = {});
 
 }  // namespace lazuli::cli

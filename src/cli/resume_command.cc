@@ -19,11 +19,12 @@ void resume(const ResumeOptions& options) {
   store::JobLimits limits;
   limits.set_seconds(options.seconds);
   limits.set_cpu_seconds(options.cpu_seconds);
-  with_job(client, options.job, [&](const Hash& job) {
+  const auto go_on_from = [&](const Hash& job) {
     const Hash heir = client.resume(job, limits, options.key);
     print(heir.hex() + '\n');
     tell_of_repeat(client, heir, false);
-  });
+  };
+  with_job(client, options.job, go_on_from, options.key);
 }
 
 }  // namespace

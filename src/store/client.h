@@ -55,7 +55,8 @@ struct JobList {
   // False while a restarted replica has not heard from both of its peers: jobs may then be missing.
   bool complete = true;
   std::set<std::string> users_of_deleted;  // Whose deleted jobs had the filter's key.
-  bool has_forgotten_keys = false;         // Further ones may have had it.
+  std::set<std::string> ids_of_deleted;
+  bool has_forgotten_keys = false;  // Further ones may have had it.
 };
 
 // "queued", "running", "saved", "failed" or "cancelled".

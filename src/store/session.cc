@@ -333,6 +333,7 @@ Task<JobList> Session::list(JobFilter filter) {
     list.jobs.insert(list.jobs.end(), page.jobs().begin(), page.jobs().end());
     list.complete = list.complete && !page.incomplete();
     list.users_of_deleted.insert(page.users_of_deleted().begin(), page.users_of_deleted().end());
+    list.ids_of_deleted.insert(page.ids_of_deleted().begin(), page.ids_of_deleted().end());
     if (page.has_forgotten_keys()) list.has_forgotten_keys = true;
     request.mutable_list_jobs()->set_after(page.next_page());
     more = page.more();

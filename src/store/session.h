@@ -68,6 +68,7 @@ class Session : public net::Process {
   // Likewise, but it takes them from the job that the given origin names, if that exists.
   Task<bool> prepare_repeat(const Submission& submission, std::string user, Commit& commit);
   Task<bool> has_been_submitted(std::string user, const Commit& commit);
+  Task<std::pair<Hash, JobRecord>> find_work(Hash job, Commit resuming);
   Task<> choose_origin(std::string user, Commit& commit);
   Task<> send_commit(Request request, Hash job);
   Task<> fetch_chunk(Hash job, ChunkWriter::Stream stream, uint64_t index, Future<Reply> reply);

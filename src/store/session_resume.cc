@@ -1,39 +1,64 @@
 // Submitting a job again, so that it inherits the snapshots of the first. It gets a copy of the input, since
 // either job may be deleted without the other.
 #include "store/encoding.h"
+#include "store/repeats.h"
 #include "store/session.h"
 
 namespace lazuli::store {
 
-Task<Hash> Session::resume(Hash job, JobLimits limits, std::string key) {
+// The job's record. If it has been deleted, that of the job which an earlier try made of it.
+Task<std::pair<Hash, JobRecord>> Session::find_work(Hash job, Commit resuming) {
   Request lookup;
   lookup.mutable_get_job()->set_job(bytes_of(job));
-  const JobRecord old = (co_await ask(std::move(lookup))).job();
-  const std::string nonce = fresh_name();
+  try {
+    co_return std::pair(job, (co_await ask(lookup)).job());
+  } catch (const StoreError& error) {
+    if (resuming.first_use_of_key() || error.what() != deleted_job_message(job)) throw;
+  }
+  const JobList named = co_await list({.key = resuming.key()});
+  const auto heir = std::ranges::find(named.jobs, job.view(), &JobStatus::resumes);
+  if (heir == named.jobs.end()) {
+    if (!named.complete) unavailable("{}", kIncompleteListMessage);
+    reject("{}", deleted_job_message(job));
+  }
+  lookup.mutable_get_job()->set_job(heir->id());
+  co_return std::pair(Hash::from_bytes(heir->id()), (co_await ask(lookup)).job());
+}
 
+Task<Hash> Session::resume(Hash job, JobLimits limits, std::string key) {
+  const std::string nonce = fresh_name();
   Request request;
   Commit& commit = *request.mutable_commit();
   commit.set_resumes(bytes_of(job));
+  commit.set_first_use_of_key(key.empty());
+  set_key(commit, key.empty() ? fresh_name() : key);
+  const auto [source, old] = co_await find_work(job, commit);
   *commit.mutable_program() = decode<Program>(old.program());
   *commit.mutable_arguments() = old.arguments();
   *commit.mutable_input() = old.input();
   *commit.mutable_data() = old.data();
+  *commit.mutable_asked_data() = old.data();
   commit.mutable_input()->set_folder(nonce);
-  commit.set_first_use_of_key(key.empty());
-  commit.set_key(key.empty() ? fresh_name() : key);
   *commit.mutable_limits() = limits;
   commit.mutable_limits()->set_memory_bytes(old.limits().memory_bytes());
   commit.set_user(old.user());
   commit.set_label(old.label());
   commit.set_unix_ms(date_() / 1ms);
-  const Hash heir = job_id(old.user(), commit);
   receipt_ = {};
+  co_await choose_origin(old.user(), commit);
+  const Hash heir = job_id(old.user(), commit);
+  // Its origin may be that of a try with other versions.
+  if (commit.key() == old.key() && heir != source) {
+    receipt_.key = receipt_.repeat_key = commit.key();
+    receipt_.is_repeat = true;
+    co_return source;
+  }
 
   std::exception_ptr refusal;
   try {
     for (int index = 0; index < old.input().chunks_size(); ++index) {
       const Future<Reply> fetched(executor_);
-      co_await fetch_chunk(job, ChunkWriter::Stream::kInput, index, fetched);
+      co_await fetch_chunk(source, ChunkWriter::Stream::kInput, index, fetched);
       const Reply chunk = co_await fetched;
       if (failed(chunk)) throw error_of(chunk);
       if (Hash::of(chunk.data(0)).view() != old.input().chunks(index))

@@ -73,6 +73,7 @@ JobStatus JobService::status_of(const Hash& id, const JobRecord& job, const std:
     status.set_aged_from_unix_ms(std::max(job.submitted_unix_ms(), job.aged_from_unix_ms()));
   status.set_key(job.key());
   status.set_label(job.label());
+  status.set_resumes(job.resumes());
   status.set_main_file(job.main_file());
   *status.mutable_arguments() = job.arguments();
   status.set_input_bytes(job.input().size_bytes());
@@ -164,6 +165,7 @@ Task<Reply> JobService::list(const net::Identity& identity, const Page& page) {
       } else if (const auto deleted = ledger_.get_as<JobRecord>(summary.key());
                  deleted && may_see(identity, *deleted)) {
         reply.add_users_of_deleted(deleted->user());
+        reply.add_ids_of_deleted(bytes_of(folder_of(summary.key())));
       }
     }
     reply.set_has_forgotten_keys(keys_.has_forgotten_keys(identity));

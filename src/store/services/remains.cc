@@ -1,5 +1,7 @@
 #include "store/services/remains.h"
 
+#include <cstring>
+
 namespace lazuli::store {
 namespace {
 
@@ -29,10 +31,17 @@ Task<Manifest> read_places(Quorum& quorum, Hash job) {
 
 }  // namespace
 
-std::string slot_key(const Hash& job, uint32_t number) {
+std::string slot_key(const Hash& job, uint64_t round, uint32_t number) {
   Hash suffix;
   suffix.bytes[0] = number;
+  std::memcpy(&suffix.bytes[1], &round, sizeof round);
   return key_of(Kind::kSnapshot, job, suffix.view());
+}
+
+Task<uint64_t> read_round(Quorum& quorum, Hash job) {
+  const View view = co_await quorum.read({key_of(Kind::kOutcome, job)});
+  const Record* outcome = view.find(Kind::kOutcome, job);
+  co_return outcome == nullptr ? 0 : round_of(*outcome);
 }
 
 Record place_record(const Record& chunk, uint64_t index) {
@@ -51,8 +60,9 @@ std::vector<Record> preview_records(std::string key, const Manifest& output) {
 
 Task<Manifest> gather_output(Quorum& quorum, Hash job) {
   Manifest output = co_await read_places(quorum, job);
+  const uint64_t round = co_await read_round(quorum, job);
   for (uint32_t number = 0; number < kSnapshotSlots; ++number) {
-    const View view = co_await quorum.read({slot_key(job, number)});
+    const View view = co_await quorum.read({slot_key(job, round, number)});
     for (const auto& [key, record] : view.records) {
       Snapshot snapshot;
       if (snapshot.ParseFromString(record.value()) && snapshot.output().size_bytes() > output.size_bytes())

@@ -12,7 +12,9 @@
 namespace lazuli::store {
 
 inline constexpr uint32_t kSnapshotSlots = 2;
-std::string slot_key(const Hash& job, uint32_t number);
+// A slot that has been emptied stays so. So each round has its own: see Note [Taking back].
+std::string slot_key(const Hash& job, uint64_t round, uint32_t number);
+Task<uint64_t> read_round(Quorum& quorum, Hash job);
 
 Record place_record(const Record& chunk, uint64_t index);
 std::string gathered_key(const Hash& job);

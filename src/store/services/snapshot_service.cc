@@ -26,8 +26,8 @@ constexpr Duration kStoppedLife = 7 * 24h;
 constexpr uint64_t kFreeParts = 4;
 constexpr uint64_t kLeastFreeBytes = 2 * kReserveBytes;
 
-Record record_of(const Hash& job, const SnapshotSlot& slot) {
-  return make_record(slot_key(job, slot.number()), slot.rank(), slot.snapshot().SerializeAsString());
+Record record_of(const Hash& job, uint64_t round, const SnapshotSlot& slot) {
+  return make_record(slot_key(job, round, slot.number()), slot.rank(), slot.snapshot().SerializeAsString());
 }
 
 bool is_snapshot(const Record& summary) { return summary.value_bytes() > 0; }
@@ -74,7 +74,7 @@ Task<> SnapshotService::commit(Hash job, SnapshotSlot slot) {
   if (ledger_.has_ended(job)) reject("the job has ended");
   const auto lease = ledger_.get_as<Lease>(key_of(Kind::kLease, job));
   if (lease && lease->attempt() > slot.rank() >> kEpochBits) reject("the job has another root");
-  Record record = record_of(job, slot);
+  Record record = record_of(job, co_await read_round(quorum_, job), slot);
   require_room(record.value().size());
   co_await quorum_.write(std::move(record));
 }
@@ -82,9 +82,10 @@ Task<> SnapshotService::commit(Hash job, SnapshotSlot slot) {
 Task<SnapshotService::Slots> SnapshotService::list(Hash job, bool must_be_sure) {
   Slots slots;
   bool is_sure = true;
+  const uint64_t round = co_await read_round(quorum_, job);
   for (uint32_t number = 0; number < kSnapshotSlots; ++number) {
-    const View view = co_await quorum_.read_from_all({slot_key(job, number)});
-    const auto found = view.records.find(slot_key(job, number));
+    const View view = co_await quorum_.read_from_all({slot_key(job, round, number)});
+    const auto found = view.records.find(slot_key(job, round, number));
     // No merge makes up for one that a replica had no room for.
     if (found == view.records.end() && view.answers.size() < kReplicas) is_sure = false;
     SnapshotSlot slot;
@@ -138,6 +139,7 @@ Task<SnapshotService::Slots> SnapshotService::bequest_for(std::string user, cons
 }
 
 Task<bool> SnapshotService::bequeath(Slots bequest, Hash heir) {
+  const uint64_t round = co_await read_round(quorum_, heir);
   for (uint64_t rank = bequest.size(); SnapshotSlot & slot : bequest) {
     slot.set_rank(rank--);
     slot.mutable_snapshot()->clear_troubles();
@@ -148,7 +150,7 @@ Task<bool> SnapshotService::bequeath(Slots bequest, Hash heir) {
       if (copied == Mended::kLost) continue;
     }
     output.set_folder(bytes_of(heir));
-    co_await quorum_.write(record_of(heir, slot));
+    co_await quorum_.write(record_of(heir, round, slot));
   }
   co_return true;
 }
@@ -167,15 +169,14 @@ Task<bool> SnapshotService::is_folder_unused(Hash job) {
   // A restore of the replicas has undone it, and another may yet bring it back.
   if (merger_.merged() && !ledger_.has_ended(job) && !ledger_.has(Kind::kJob, job) &&
       !co_await quorum_.fetch(key_of(Kind::kJob, job)))
-    co_return co_await has_outlived(job, kOrphanMark);
+    co_return co_await has_outlived(slot_key(job, 0, kOrphanMark));
   if (!merger_.merged() || !ledger_.has_ended(job))
     unavailable("this replica cannot tell whether the job has ended");
   co_return true;
 }
 
 // It makes the mark if there is none.
-Task<bool> SnapshotService::has_outlived(Hash job, uint32_t mark_number) {
-  const std::string key = slot_key(job, mark_number);
+Task<bool> SnapshotService::has_outlived(std::string key) {
   const std::optional<Record> mark = ledger_.summary(key);
   if (mark && clock_.unix_ms() < mark->rank() + kStoppedLife / 1ms) co_return false;
   const View view = co_await quorum_.read({});
@@ -213,16 +214,19 @@ Task<> SnapshotService::sweep() {
 // A job that has no record was to resume another under an earlier release, and was never made.
 Task<> SnapshotService::sweep_job(Hash job) {
   const Outcome::Kind outcome = ledger_.outcome_of(job);
+  const uint64_t round = round_of(ledger_.summary(key_of(Kind::kOutcome, job)).value_or(Record()));
   if (outcome == Outcome::NONE) {
     if (ledger_.has(Kind::kJob, job)) co_return;
     if (co_await quorum_.fetch(key_of(Kind::kJob, job))) co_return;
   }
   if (outcome < Outcome::PROGRAM_FAILURE &&
-      !co_await has_outlived(job, outcome == Outcome::NONE ? kOrphanMark : kStopMark))
+      !co_await has_outlived(slot_key(job, round, outcome == Outcome::NONE ? kOrphanMark : kStopMark)))
     co_return;
   std::vector<Record> blanks;
-  for (uint32_t number = 0; number < kSnapshotSlots; ++number)
-    blanks.push_back(make_record(slot_key(job, number), kDeletedRank, {}));
+  for (uint64_t ended = 0; ended <= round; ++ended) {
+    for (uint32_t number = 0; number < kSnapshotSlots; ++number)
+      blanks.push_back(make_record(slot_key(job, ended, number), kDeletedRank, {}));
+  }
   co_await ledger_.store(std::move(blanks));
 }
 

@@ -36,7 +36,7 @@ class SnapshotService {
   Task<Slots> list(Hash job, bool must_be_sure = false);
   Task<Slots> list_for_root(Hash job);
   Task<bool> is_folder_unused(Hash job);
-  Task<bool> has_outlived(Hash job, uint32_t mark_number);
+  Task<bool> has_outlived(std::string key);
 
   Task<> sweep_forever();
   Task<> sweep();
