@@ -65,7 +65,7 @@ Task<Reply> Session::ask(Request request) {
     const uint64_t serial = (co_await caller_.call(request, kPatience)).next_number();
     (request.has_add_user() ? request.mutable_add_user() : request.mutable_revoke_user())->set_serial(serial);
   }
-  if (request.has_remove() && !request.remove().is_announced()) {
+  while (request.has_remove()) {
     if (const Reply reply = co_await caller_.call(request, kPatience); !reply.more()) co_return reply;
     request.mutable_remove()->set_is_announced(true);
   }

@@ -209,6 +209,9 @@ Task<> Merger::pull(size_t replica, bool& is_complete) {
     const Reply page = co_await ask_for_page(replica, detour ? detour->cursor : source.cursor);
     if (life != ledger_.life()) co_return;
     loss_alarm_.hear(replica, page.note());
+    announcements_.hear(page);
+    co_await succeeds(announcements_.settle());
+    if (life != ledger_.life()) co_return;
     if (source.lives.empty() || source.lives.back() != page.standing().life())
       source.lives.push_back(page.standing().life());
     if (source.lives.size() > kRememberedLives) source.lives.pop_front();
@@ -294,6 +297,7 @@ Task<Reply> Merger::ask(size_t replica, Request request) {
 Reply Merger::answer_merge(std::optional<size_t> asker, const Cursor& cursor) {
   if (asker && !cursor.is_retired()) ++sources_.at(*asker).pages_given;
   Reply page = ledger_.log_after(cursor);
+  announcements_.tell(page);
   const DebtsHeld& held = cursor.debts_held();
   const std::vector<Record> debts =
       debts_.small(kPageDebts, held.life() == ledger_.life() ? held.through_key() : std::string());

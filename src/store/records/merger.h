@@ -40,6 +40,7 @@
 #include <optional>
 #include <vector>
 
+#include "store/records/announcements.h"
 #include "store/records/debts.h"
 #include "store/records/ledger.h"
 #include "store/records/loss_alarm.h"
@@ -86,6 +87,8 @@ class Merger {
   // These two are the sides of Note [Handing over]. The second throws StoreError.
   Task<> hand_over();
   Task<> inherit(size_t replica);
+
+  Announcements& announcements() { return announcements_; }
 
   Reply answer_merge(std::optional<size_t> asker, const Cursor& cursor);
   Reply answer_copy(const Keys& keys);
@@ -169,6 +172,7 @@ class Merger {
   const Rule broken_;
   const std::function<void(const Record&)> on_left_out_;
   Debts debts_{ledger_};
+  Announcements announcements_{ledger_};
   std::array<Source, kReplicas> sources_;
   std::array<Shortcut, kReplicas> shortcuts_;
   uint64_t serving_life_ = 0;

@@ -331,7 +331,14 @@ Task<Reply> Quorum::answer_write(Records& records) {
   auto& batch = *records.mutable_records();
   Reply reply;
   *reply.mutable_standing() = merger_.standing();
-  co_await ledger_.store({std::make_move_iterator(batch.begin()), std::make_move_iterator(batch.end())});
+  const bool is_held = batch.size() == 1 && merger_.announcements().hold_if_full(batch[0]);
+  Task<> storing =
+      ledger_.store({std::make_move_iterator(batch.begin()), std::make_move_iterator(batch.end())});
+  if (is_held) {
+    co_await succeeds(std::move(storing));
+  } else {
+    co_await storing;
+  }
   merger_.require_serving();
   co_return reply;
 }
@@ -349,6 +356,7 @@ Reply Quorum::answer_read(const Keys& keys) {
       *reply.add_records() = std::move(record);
     }
   }
+  merger_.announcements().add_records(keys, reply);
   *reply.mutable_standing() = merger_.standing_for(keys);
   reply.mutable_standing()->set_nearly_full(ledger_.nearly_full());
   return reply;

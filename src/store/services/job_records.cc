@@ -42,10 +42,6 @@ Task<bool> has_tombstone(Quorum& quorum, Hash folder) {
   co_return !view.records.empty();
 }
 
-Record announcement(const Hash& folder) {
-  return make_record(key_of(Kind::kPromise, folder, Hash().view()), 0, {});
-}
-
 Task<bool> is_deletion_announced(Quorum& quorum, Hash folder,
                                  google::protobuf::RepeatedField<uint64_t> witnesses) {
   const View view = co_await quorum.read({announcement(folder).key(), key_of(Kind::kTombstone, folder)});

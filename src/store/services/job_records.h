@@ -36,12 +36,7 @@ std::optional<Outcome> outcome_in(const Record* record);
 // By the best of two answers.
 Task<bool> has_tombstone(Quorum& quorum, Hash folder);
 
-// Note [Announcing]
-// A deletion that has failed may still land, at any time. A repeated put or submission must not be given a
-// version or a job that it would then take. So a client's first request only announces the deletion, at a
-// majority, and a repeat looks for that.
-Record announcement(const Hash& folder);
-// The witnesses are as in View::certain.
+// See Note [Announcing]. The witnesses are as in View::certain.
 Task<bool> is_deletion_announced(Quorum& quorum, Hash folder,
                                  google::protobuf::RepeatedField<uint64_t> witnesses);
 

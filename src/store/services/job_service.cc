@@ -14,6 +14,12 @@ constexpr size_t kListPageBytes = size_t{4} << 20;
 
 [[noreturn]] void deleted_job(const Hash& id) { reject("{}", deleted_job_message(id)); }
 
+// See Note [Announcing].
+Task<bool> is_announced_at_majority(Quorum& quorum, Hash id) {
+  const View view = co_await quorum.read_summaries({announcement(id).key()});
+  co_return view.held.size() - std::ranges::count(view.held, 0U, &std::vector<Record>::size) >= kMajority;
+}
+
 JobState state_of(Outcome::Kind kind) {
   if (kind == Outcome::SAVED) return SAVED;
   return kind == Outcome::CANCELLED ? CANCELLED : FAILED;
@@ -432,13 +438,8 @@ Task<std::optional<JobRecord>> JobService::remove(const net::Identity& identity,
     seen.view.require_certain(seen.job.value().witnesses());
     reject("job {} has not finished: cancel it first", id.hex());
   }
-  if (!request.is_announced()) {
-    try {
-      co_await quorum_.write(announcement(id));
-    } catch (const StoreError&) {
-      // Only deleting makes room.
-      if (!seen.view.has_full_disk()) throw;
-    }
+  if (!request.is_announced() || !co_await is_announced_at_majority(quorum_, id)) {
+    co_await quorum_.write(announcement(id));
     co_return std::nullopt;
   }
   // The key stays, so that it is never taken for the start of another job's id.
