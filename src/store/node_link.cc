@@ -147,6 +147,9 @@ void NodeLink::Impl::on_request(const Incoming& incoming) {
   } else if (request.has_keep()) {
     witness_.keep(request.keep());
     rpc_.reply(incoming, reply);
+  } else if (request.has_hearing()) {
+    reply.set_unoffered(witness_.on_hearing(incoming.from.address, request.hearing()));
+    rpc_.reply(incoming, reply);
   } else if (request.has_stop_root()) {
     const Hash job = Hash::from_bytes(request.stop_root().job());
     const RootPointer root = running(job);

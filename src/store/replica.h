@@ -7,6 +7,7 @@
 
 #include "store/records/kinship.h"
 #include "store/replica_counters.h"
+#include "store/services/hearing.h"
 #include "store/services/job_service.h"
 #include "store/services/snapshot_service.h"
 #include "store/services/submit_service.h"
@@ -70,6 +71,7 @@ class Replica : public net::Process {
   DiskShares shares_;
   Roster roster_;
   WitnessService witnesses_{rpc_, ledger_, quorum_, loss_alarm_, roster_};
+  Hearing hearing_{rpc_, ledger_, merger_, loss_alarm_, roster_};
   CodeService code_;
   Dispatcher dispatcher_;
   ModuleService modules_;

@@ -10,6 +10,7 @@ namespace lazuli::store {
 namespace {
 
 constexpr Duration kOfferInterval = 1s;
+constexpr Duration kAwaitedOfferInterval = 20ms;
 
 }  // namespace
 
@@ -47,6 +48,16 @@ void Witness::on_peer_lost(const net::Peer& peer) {
   if (to_ask_for_.size() == 1) executor_.spawn(ask_for_outcomes());
 }
 
+size_t Witness::on_hearing(const net::Address& replica, uint64_t life) {
+  if (std::exchange(hearers_[replica], life) != life) {
+    ++hearings_;
+    awaited_ = kept_.subjects();
+    make_due(awaited_);
+    resting_.set(true);
+  }
+  return awaited_.size();
+}
+
 Task<Reply> Witness::testify(Testimony testimony) {
   const Hash job = Hash::from_bytes(testimony.subject());
   Request request;
@@ -80,15 +91,21 @@ void Witness::make_due(std::set<Hash> subjects) {
 
 // It goes on at once only while that gets somewhere.
 Task<> Witness::offer_due() {
-  for (Hash subject; !due_.empty();) {
-    const auto next = due_.upper_bound(subject);
-    subject = due_.extract(next == due_.end() ? due_.begin() : next).value();
-    if (!co_await offer(subject)) co_await executor_.sleep(kOfferInterval);
+  for (Hash subject; !due_.empty() || !awaited_.empty();) {
+    const std::set<Hash>& subjects = awaited_.empty() ? due_ : awaited_;
+    const auto next = subjects.upper_bound(subject);
+    subject = next == subjects.end() ? *subjects.begin() : *next;
+    due_.erase(subject);
+    if (co_await offer(subject)) continue;
+    resting_ = Future<bool>(executor_);
+    resting_.set_after(awaited_.empty() ? kOfferInterval : kAwaitedOfferInterval, true);
+    co_await resting_;
   }
   is_offering_ = false;
 }
 
 Task<bool> Witness::offer(Hash subject) {
+  const uint64_t hearings = hearings_;
   Testimony brief = kept_.find(subject).value_or(Testimony());
   const bool is_lasting = begins_with(brief, Kind::kUser);
   for (Record& record : *brief.mutable_records()) {
@@ -106,7 +123,9 @@ Task<bool> Witness::offer(Hash subject) {
   if (reply.more()) due_.insert(subject);
   if (is_lasting) settled_.insert(subject);
   if (!is_lasting && !due_.contains(subject)) kept_.erase(subject);
-  co_return has_given || !reply.more();
+  const bool is_heard = !reply.more() || (!failed(reply) && reply.wanted().empty());
+  const bool was_awaited = is_heard && hearings == hearings_ && awaited_.erase(subject) > 0;
+  co_return was_awaited || has_given || !reply.more();
 }
 
 }  // namespace lazuli::store

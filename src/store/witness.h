@@ -30,6 +30,8 @@ class Witness {
   void on_acknowledged(const Hash& job, const Reply& reply);
   void keep(Testimony testimony);
   void on_peer_lost(const net::Peer& peer);
+  // How many subjects it has yet to offer since that life first asked: see Note [Hearing the nodes].
+  size_t on_hearing(const net::Address& replica, uint64_t life);
 
  private:
   void keep(const Hash& subject, const Reply& reply);
@@ -46,7 +48,11 @@ class Witness {
   Testimonies kept_;
   std::set<Hash> due_;      // To be offered.
   std::set<Hash> settled_;  // Ended credentials that are not.
+  std::set<Hash> awaited_;  // By a hearing. They go first.
+  std::map<net::Address, uint64_t> hearers_;
+  uint64_t hearings_ = 0;
   bool is_offering_ = false;
+  Future<bool> resting_{executor_};
 };
 
 }  // namespace lazuli::store

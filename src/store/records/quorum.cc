@@ -111,9 +111,9 @@ struct Quorum::Write {
     Leg& leg = legs.at(replica);
     leg.confirmed_round = std::max(leg.confirmed_round, asked_round);
     leg.is_heir = standing.is_heir();
-    leg.counts = standing.merged() || std::ranges::all_of(removals, [&](const auto& witnesses) {
-                   return witnesses.contains(leg.life);
-                 });
+    leg.counts =
+        standing.merged() || standing.awaits_nodes() ||
+        std::ranges::all_of(removals, [&](const auto& witnesses) { return witnesses.contains(leg.life); });
     check();
   }
 

@@ -14,17 +14,22 @@ constexpr Duration kPatience = 1s;
 // A sound third replica is seldom further behind.
 constexpr Duration kUsualLag = 20ms;
 
-// The result, or else what the job needs to make it again: see Note [Taking back].
+// Without its result, the job makes it again: see Note [Taking back].
 std::vector<std::string> bulky_keys(const JobRecord& job, const Manifest& result) {
   std::vector<std::string> keys;
-  const bool is_copied = result.size_bytes() <= kMaxCopiedBytes;
-  const Manifest& manifest = is_copied ? result : job.input();
-  if (manifest.size_bytes() > kMaxCopiedBytes) return keys;
-  for (const std::string& hash : manifest.chunks())
-    keys.push_back(key_of(Kind::kChunk, Hash::from_bytes(manifest.folder()), hash));
-  if (!is_copied && job.program().empty())
-    keys.push_back(key_of(Kind::kProgram, Hash::from_bytes(manifest.folder())));
+  for (const Manifest* manifest : {&result, &job.input()}) {
+    if (manifest->size_bytes() > kMaxCopiedBytes) continue;
+    for (const std::string& hash : manifest->chunks())
+      keys.push_back(key_of(Kind::kChunk, Hash::from_bytes(manifest->folder()), hash));
+  }
+  if (job.program().empty()) keys.push_back(key_of(Kind::kProgram, Hash::from_bytes(job.input().folder())));
   return keys;
+}
+
+// A testimony may be just what the replicas wait for.
+void require_all_that_replicas_hold(View view) {
+  for (Standing& answer : view.answers) answer.set_merged(answer.merged() || answer.awaits_nodes());
+  view.require_certain();
 }
 
 size_t holders_of(const Record& record, const View& view) {
@@ -132,7 +137,7 @@ Task<Reply> WitnessService::hear_of_credential(const Record& end) {
     user.set_revoked(later.revoked() || later.last_revocation() > ended);
     co_await quorum_.write(user_record(user));
   }
-  seen.view.require_certain();
+  require_all_that_replicas_hold(seen.view);
   co_return Reply();
 }
 
@@ -152,7 +157,7 @@ Task<Reply> WitnessService::hear_of_job(const Testimony& testimony) {
   const bool is_lost = view.find(is_deletion ? Kind::kTombstone : Kind::kOutcome, job) == nullptr;
   // A deletion does not wait for that, so that it is back before the job can be shown.
   if (is_lost && !is_deletion) {
-    view.require_certain();
+    require_all_that_replicas_hold(view);
     loss_alarm_.raise();
     reply.set_results_may_be_lost(true);
   }

@@ -1,5 +1,4 @@
 // Deletions that exit 69, and land later: see Note [Announcing].
-#include "simulation/known_bug.h"
 #include "unit/store/data_world.h"
 
 namespace lazuli::store {
@@ -47,7 +46,52 @@ TEST(FailedDeletions, NorBesideTwoFullDisks) {
   hold_back(world, 'D', [&] { world.run(world.admin(), world.admin().session->remove(job)); });
   world.store.kill(2);
   for (const size_t replica : {0, 1}) world.store.disk(replica).room = SimDisk::Room::kPlenty;
-  KNOWN_BUG(EXPECT_NE(exit_of([&] { world.submit({.key = "k"}); }), "0"), "world.submit");
+  EXPECT_THAT(exit_of([&] { world.submit({.key = "k"}); }), testing::HasSubstr("is being deleted"));
+}
+
+class FailedDeletionsOnFullDisks : public testing::Test {
+ protected:
+  FailedDeletionsOnFullDisks() {
+    world.wait(job);
+    world.network.run_for(1s);
+    set_room(SimDisk::Room::kFull);
+    hold_back(world, 'D', [&] { world.run(world.admin(), world.admin().session->remove(job)); });
+  }
+  void set_room(SimDisk::Room room) {
+    for (size_t replica = 0; replica < kReplicas; ++replica) world.store.disk(replica).room = room;
+  }
+  std::string repeat() {
+    return exit_of([&] { world.submit({.key = "k"}); });
+  }
+
+  DataWorld world{1, 1};
+  const Hash job = world.submit({.key = "k"});
+};
+
+TEST_F(FailedDeletionsOnFullDisks, TheAnnouncementOutlastsRestartsInTurnAndIsStoredOnceThereIsRoom) {
+  for (size_t replica = 0; replica < kReplicas; ++replica) {
+    world.store.kill(replica);
+    world.store.start(replica);
+    world.network.run_for(1s);
+  }
+  set_room(SimDisk::Room::kPlenty);
+  world.network.run_for(1s);
+  world.restart_all();
+  EXPECT_THAT(repeat(), testing::HasSubstr("is being deleted"));
+}
+
+TEST_F(FailedDeletionsOnFullDisks, ALateRequestDeletesNothingOnceAllHaveForgottenItsAnnouncement) {
+  world.restart_all();
+  set_room(SimDisk::Room::kPlenty);
+  ASSERT_EQ(repeat(), "0");
+  Request late;
+  late.mutable_remove()->set_job(bytes_of(job));
+  late.mutable_remove()->set_is_announced(true);
+  world.network.transport(world.admin().address)
+      .send(net::Peer::any_at(world.store.addresses()[0]), net::Channel::kStore,
+            std::string{1, 0} + late.SerializeAsString());
+  world.network.run_for(1s);
+  EXPECT_EQ(world.result(job), Toy().output());
 }
 
 TEST(FailedDeletions, ThatOfAnotherVersionLeavesAPutARepeat) {

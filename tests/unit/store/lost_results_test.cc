@@ -30,6 +30,25 @@ TEST(LostResults, TheNewRunHasTheWholeTimeLimit) {
   EXPECT_NEAR(cpu_seconds_of_all_runs(again.stats()), 40, 1);
 }
 
+TEST(LostResults, TheNewRunKeepsItsSnapshotsUntilItEnds) {
+  DataWorld world(1, 1);
+  const Hash job = world.submit({.output_bytes = kChunkBytes, .run_ms = 20'000});
+  Request list;
+  list.mutable_snapshot()->set_job(bytes_of(job));
+  list.mutable_snapshot()->set_list(true);
+  for (int run = 0; run < 3; ++run) {
+    world.root_of(job);
+    world.network.run_for(1s);
+    world.commit_snapshot(job);
+    world.network.run_for(10s);
+    EXPECT_EQ(ask(world, list).data_size(), 1) << run;
+    world.wait(job);
+    world.network.run_for(10s);
+    EXPECT_EQ(ask(world, list).data_size(), 0) << run;
+    world.lose_all(Kind::kChunk);
+  }
+}
+
 TEST(LostResults, ItOutlastsRestartsAndAnOldDiskAndCanBeCancelled) {
   DataWorld world(1, 1);
   const Hash job = world.submit({.output_bytes = kChunkBytes, .run_ms = 20'000});

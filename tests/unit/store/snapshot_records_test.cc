@@ -81,21 +81,12 @@ TEST_P(ShortReplica, LetsTheFilesOfAnUnknownJobGoAfterAWeekButNotThoseOfOneThatR
 
 INSTANTIATE_TEST_SUITE_P(Snapshots, ShortReplica, testing::Values(0, 1, 2));
 
-void commit_bytes(World& world, const Hash& job, size_t bytes) {
-  Request request;
-  request.mutable_snapshot()->set_job(bytes_of(job));
-  SnapshotSlot& slot = *request.mutable_snapshot()->mutable_commit();
-  slot.set_rank(uint64_t{1000} << 32);
-  slot.mutable_snapshot()->add_parts()->set_bytes(std::string(bytes, 'x'));
-  world.run(world.admin(), world.admin().session->ask(request));
-}
-
 TEST(Snapshots, CopiesForResumedJobsKeepToTheQuota) {
   World world;
   Session& session = *world.admin().session;
   for (size_t replica = 0; replica < kReplicas; ++replica) world.store.disk(replica).plenty_bytes = 130 << 20;
   const Hash job = world.submit({.text = "forever"});
-  commit_bytes(world, job, 12 << 20);
+  world.commit_snapshot(job, 12 << 20);
   world.run(world.admin(), session.cancel(job));
   world.network.run_for(10s);
   const Hash heir = world.run(world.admin(), session.resume(job, {}, "first"));
@@ -120,7 +111,7 @@ TEST(Snapshots, LastAWeekFromTheStopThoughAReplicaSawThemBeforeTheirJob) {
     world.network.run_for(20s);
     return exit_of([&] { world.run(world.admin(), session.resume(job, {}, std::to_string(time.count()))); });
   };
-  commit_bytes(world, job, 1);
+  world.commit_snapshot(job, 1);
   world.network.run_for(20s);
   ASSERT_EQ(world.submit(toy), job);
   EXPECT_THAT(resume_after(8 * 24h), testing::HasSubstr("has not stopped"));

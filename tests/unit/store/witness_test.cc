@@ -248,5 +248,57 @@ TEST_F(Witnesses, ALateNodeEndsNoCredentialThatWasGivenOutAfterTheRestore) {
   EXPECT_EQ(use(fresh), "0");
 }
 
+TEST_F(Witnesses, NothingIsAnsweredUntilTheNodesHaveGivenAllBack) {
+  std::vector<Hash> deleted;
+  std::vector<Hash> saved;
+  std::vector<net::Identity> revoked;
+  for (int each = 0; each < 20; ++each) {
+    deleted.push_back(save());
+    revoked.push_back(world.add_user(fmt::format("user{}", each)));
+  }
+  send_third_away();
+  for (size_t each = 0; each < deleted.size(); ++each) {
+    remove(deleted[each]);
+    revoke(revoked[each].user);
+    saved.push_back(save());
+  }
+  for (const size_t replica : {0, 1}) {
+    world.store.kill(replica);
+    world.store.disk(replica).wipe();
+  }
+  world.network.run_for(10s);
+  for (size_t replica = 0; replica < kReplicas; ++replica) world.store.start(replica);
+  for (size_t each = 0; each < deleted.size(); ++each) {
+    expect_deleted(deleted[each]);
+    EXPECT_THAT(use(revoked[each]), HasSubstr("has been revoked"));
+    EXPECT_EQ(exit_of([&] { world.result(saved[each]); }), "0");
+  }
+}
+
+TEST_F(Witnesses, OneThatCannotGiveItsCopyBackHoldsNothingUpForLong) {
+  const Hash old = save();
+  send_third_away();
+  save({.output_bytes = kChunkBytes});
+  world.network.run_for(1s);
+  for (const size_t replica : {0, 1, 2}) world.store.disk(replica).room = SimDisk::Room::kNearlyFull;
+  lose_both_disks();
+  EXPECT_EQ(exit_of([&] { remove(old); }), "0");
+}
+
+TEST_F(Witnesses, AJobComesBackWithItsProgramAndItsInput) {
+  send_third_away();
+  const Toy toy{.text = "input" + std::string(kMaxTailBytes, ' '), .input = toy_bytes("in", kChunkBytes)};
+  const Hash job = save(toy);
+  world.network.run_for(1s);
+  lose_both_disks();
+  world.sweep();
+  Request request;
+  request.mutable_get_job()->set_job(bytes_of(job));
+  EXPECT_THAT(ask(world, request).job().program(), HasSubstr(toy.text));
+  request.mutable_get_result()->set_job(bytes_of(job));
+  request.mutable_get_result()->set_of_input(true);
+  EXPECT_TRUE(ask(world, request).data(0) == toy.input);
+}
+
 }  // namespace
 }  // namespace lazuli::store

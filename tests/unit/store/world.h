@@ -69,6 +69,14 @@ class World {
     wait(job);
     return result(job);
   }
+  void commit_snapshot(const Hash& job, size_t bytes = 1) {
+    Request request;
+    request.mutable_snapshot()->set_job(bytes_of(job));
+    SnapshotSlot& slot = *request.mutable_snapshot()->mutable_commit();
+    slot.set_rank(uint64_t{1000} << 32);
+    slot.mutable_snapshot()->add_parts()->set_bytes(std::string(bytes, 'x'));
+    run(admin(), admin().session->ask(request));
+  }
   // Stops a live replica as SIGTERM does.
   void retire(size_t replica) {
     store.replica(replica).retire();
