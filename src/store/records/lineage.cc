@@ -43,7 +43,8 @@ void Lineage::hear(size_t replica, const DiskNote& note) {
     });
     if (later.generation() > 0 || later.next() > own.next()) enter(later);
   } else if (!fits_any(note) && !share_a_name(own, theirs)) {
-    if (!std::exchange(is_judging_, true)) executor_.spawn(judge_own_folder());
+    if (whole_life_ != ledger_.life() && !std::exchange(is_judging_, true))
+      executor_.spawn(judge_own_folder());
     unavailable("two replicas' folders are of different histories");
   } else if (own.name() == theirs.name() && theirs.next() > own.next()) {
     proposal_ = 0;
@@ -52,6 +53,7 @@ void Lineage::hear(size_t replica, const DiskNote& note) {
 }
 
 void Lineage::on_whole() {
+  whole_life_ = ledger_.life();
   if (synced_) return;
   History own = ledger_.note().history();
   const auto both = [this](const auto& holds) {

@@ -52,6 +52,7 @@ class Lineage {
   std::array<Heard, kReplicas> heard_;
   std::optional<History> synced_;  // While the note has a newer one.
   uint64_t proposal_ = 0;
+  uint64_t whole_life_ = 0;  // Such a life has no old copy, whatever a peer's generation is.
   uint64_t warned_life_ = 0;
   bool is_judging_ = false;
 };

@@ -138,6 +138,7 @@ TEST(Damage, ADiskThatIsAheadOfItsNewsShowsAJobWholeOrDeleted) {
   for (const bool lists : {false, true}) {
     World world;
     const Hash job = save(world);
+    plant(world, announcement(job));
     for (size_t replica = 0; replica < kReplicas; ++replica) world.store.disk(replica).news_delay = 1s;
     const World::User other = world.connect();
     Request request;

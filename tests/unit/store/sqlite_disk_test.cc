@@ -334,15 +334,15 @@ TEST_F(SqliteDiskTest, AnEarlierFormatVersionRisesWithTheNoteOrNotAtAll) {
       if (is_cut_short) throw Error("cut short");
     });
     EXPECT_EQ(disk->synced().note().empty(), is_cut_short);
-    EXPECT_EQ(closed_file()[kLastByteOfUserVersion], is_cut_short ? 1 : 3);
+    EXPECT_EQ(closed_file()[kLastByteOfUserVersion], is_cut_short ? 1 : 4);
   }
 }
 
 TEST_F(SqliteDiskTest, AnotherFormatVersionIsRefusedAndKept) {
   std::string bytes = closed_file();
-  bytes[kLastByteOfUserVersion] = 4;
+  bytes[kLastByteOfUserVersion] = 5;
   replace_file(folder / "store.db", bytes);
-  EXPECT_THAT([&] { reopen(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("format version 4")));
+  EXPECT_THAT([&] { reopen(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("format version 5")));
   EXPECT_TRUE(closed_file() == bytes);
 }
 
