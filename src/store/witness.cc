@@ -12,6 +12,16 @@ namespace {
 constexpr Duration kOfferInterval = 1s;
 constexpr Duration kAwaitedOfferInterval = 20ms;
 
+void name_submission(Testimony& testimony) {
+  for (const Record& record : testimony.records()) {
+    const Kind kind = kind_of(record.key());
+    if ((kind != Kind::kJob && kind != Kind::kTombstone) ||
+        folder_of(record.key()).view() != testimony.subject())
+      continue;
+    if (JobRecord job; job.ParseFromString(record.value())) *testimony.mutable_witnesses() = job.witnesses();
+  }
+}
+
 }  // namespace
 
 Witness::Witness(Executor& executor, ReplicaCaller& caller, std::filesystem::path folder)
@@ -107,6 +117,7 @@ Task<> Witness::offer_due() {
 Task<bool> Witness::offer(Hash subject) {
   const uint64_t hearings = hearings_;
   Testimony brief = kept_.find(subject).value_or(Testimony());
+  name_submission(brief);
   const bool is_lasting = begins_with(brief, Kind::kUser);
   for (Record& record : *brief.mutable_records()) {
     if (!is_lasting) std::string().swap(*record.mutable_value());
@@ -116,7 +127,10 @@ Task<bool> Witness::offer(Hash subject) {
   bool has_given = false;
   if (!reply.wanted().empty()) {
     // A tombstone may have taken its place meanwhile.
-    if (std::optional<Testimony> whole = kept_.find(subject)) reply = co_await testify(std::move(*whole));
+    if (std::optional<Testimony> whole = kept_.find(subject)) {
+      name_submission(*whole);
+      reply = co_await testify(std::move(*whole));
+    }
     has_given = !failed(reply) && reply.wanted().empty();
   }
   keep(subject, reply);

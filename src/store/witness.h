@@ -7,7 +7,8 @@
 // While a replica is away or full, a write has only two copies. So the store hands a job that ends to its
 // root, and the tombstone of one that is deleted to that node and a few others. A node offers these again
 // until all three replicas have them. If both copies are lost first, they take their place. A tombstone
-// replaces the node's copy of its job, and is never replaced.
+// replaces the node's copy of its job, and is never replaced. Neither is taken back once the id has been
+// given to a later submission.
 //
 // Note [Ended credentials]
 // A restore of all three replicas would make a credential good again that was revoked or replaced after the

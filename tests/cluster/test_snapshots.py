@@ -166,7 +166,7 @@ def test_only_the_owner_resumes_and_only_a_job_that_stopped_with_a_snapshot(make
     for name in ("ada", "bob"):
         cluster.ok("user", "add", name, "--output", tmp_path / name)
         users[name] = Lazuli(LAZULI_CLUSTER=tmp_path / name)
-    job = users["ada"].submit("--time-limit=150", program(COUNTING), "--", 10, 100_000)
+    job = users["ada"].submit("--time-limit=150", "--id=first", program(COUNTING), "--", 10, 100_000)
     await_snapshot(cluster, job)
     assert "cancel it first" in users["ada"].fails(1, "resume", job)
     users["ada"].ok("cancel", job)
@@ -174,6 +174,10 @@ def test_only_the_owner_resumes_and_only_a_job_that_stopped_with_a_snapshot(make
     heir = users["ada"].ok("resume", job, "--time-limit=150", "--id=again").strip()
     assert users["ada"].ok("resume", job, "--time-limit=150", "--id=again").strip() == heir
     users["ada"].ok("cancel", heir)
+    users["ada"].ok("delete", job)
+    for name in (job, job[:8], "first"):
+        assert users["ada"].ok("resume", name, "--time-limit=150", "--id=again").strip() == heir
+    assert "no job" in users["ada"].fails(1, "resume", "other", "--id=again")
 
     saved = cluster.submit(program("main = print 1", "One.hs"))
     cluster.ok("result", "--wait", saved)

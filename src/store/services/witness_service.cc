@@ -144,7 +144,8 @@ Task<Reply> WitnessService::hear_of_credential(const Record& end) {
 Task<Reply> WitnessService::hear_of_job(const Testimony& testimony) {
   const Hash job = Hash::from_bytes(testimony.subject());
   const bool is_deletion = begins_with(testimony, Kind::kTombstone);
-  std::set<std::string> keys{key_of(Kind::kOutcome, job), key_of(Kind::kTombstone, job)};
+  std::set<std::string> keys{key_of(Kind::kJob, job), key_of(Kind::kOutcome, job),
+                             key_of(Kind::kTombstone, job)};
   std::set<std::string> bulky;
   for (const Record& record : testimony.records())
     (is_bulky(kind_of(record.key())) ? bulky : keys).insert(record.key());
@@ -154,10 +155,13 @@ Task<Reply> WitnessService::hear_of_job(const Testimony& testimony) {
     *reply.add_records() = *grave;
     co_return reply;
   }
+  const auto present = view.get<JobRecord>(Kind::kJob, job);
+  if (present && !testimony.records().empty() &&
+      !std::ranges::equal(present->witnesses(), testimony.witnesses()))
+    co_return reply;
   const bool is_lost = view.find(is_deletion ? Kind::kTombstone : Kind::kOutcome, job) == nullptr;
-  // A deletion does not wait for that, so that it is back before the job can be shown.
+  if (is_lost) require_all_that_replicas_hold(view);
   if (is_lost && !is_deletion) {
-    require_all_that_replicas_hold(view);
     loss_alarm_.raise();
     reply.set_results_may_be_lost(true);
   }

@@ -300,5 +300,24 @@ TEST_F(Witnesses, AJobComesBackWithItsProgramAndItsInput) {
   EXPECT_TRUE(ask(world, request).data(0) == toy.input);
 }
 
+TEST_F(Witnesses, ALateNodeNeitherDeletesNorEndsAJobThatWasSubmittedAfterTheRestore) {
+  const MemoryTable backup = back_up();
+  send_third_away();
+  remove(save({.key = "deleted"}));
+  ASSERT_EQ(world.wait(world.submit({.text = "forever", .key = "failed", .limit_seconds = 1})).state(),
+            FAILED);
+  world.network.run_for(1s);
+  stop_node(0);
+  restore(backup);
+  start_node(1);
+  const Hash saved = save({.key = "deleted"});
+  const Hash running = world.submit({.text = "forever", .key = "failed"});
+  start_node(0);
+  world.network.run_for(5s);
+  EXPECT_EQ(world.status(running).state(), RUNNING);
+  EXPECT_EQ(world.result(saved), Toy().output());
+  EXPECT_TRUE(fs::is_empty(folder / "0"));
+}
+
 }  // namespace
 }  // namespace lazuli::store
