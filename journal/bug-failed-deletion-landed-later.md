@@ -6,11 +6,11 @@ Case: record-1. Found by the tester of clients' records, a model.
 
 **Cause.** The mark was on one replica, where the majority that answered the repeat could not see it.
 
-**Fix.** Note [Announcing] in `src/store/services/job_records.h`. It takes two requests, since a single one could arrive after the repeat.
+**Fix.** Note [Announcing] in `src/store/records/announcements.h`. It takes two requests, since a single one could arrive after the repeat.
 Making a new version for every `put` would also do, but a repeat would then take the data's room again.
 
-**What remains.** Two wholly full disks must still delete jobs, so a job's announcement that fails beside a full disk is passed over. If that deletion then fails too, it can still take a later repeat.
+**Beside full disks.** They must still delete jobs, so at first an announcement that failed there was passed over. A full replica now holds it in memory. A tombstone that names its submission would not do: a repeat is given the very same job.
 
-**Cost.** One more request and one more synced write for each deleted job, and one write for each deleted version. One more read for a repeat.
+**Cost.** One more request, one more read and one more synced write for each deleted job, and one write for each deleted version. One more read for a repeat.
 
-**Tests.** `FailedDeletions.*`. `FailedDeletions.NorBesideTwoFullDisks` is expected to fail.
+**Tests.** `FailedDeletions.*` and `FailedDeletionsOnFullDisks.*`.

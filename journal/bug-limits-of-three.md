@@ -44,6 +44,9 @@ exactly the same. An answer in the first is a stale answer in the second, so bot
 
 Every history in which one replica is away and another has begun a new life since has such a twin, as long as any two lives may acknowledge any write. [A narrower rule for deletions and revocations](bug-one-away-one-restarted.md) makes a hand-over safe.
 
+**Left to try.** The twin needs A to acknowledge a removal with C alone. Once neither reaches C, A can pledge to B that it will acknowledge none without B, and each page from B can bind A's later lives, which count only after they have read from B.
+B then knows every removal, as an heir does. The pledge ends when either reaches C. The price is that deletions and revocations wait if C returns just as B goes. Such an heir must not make a removal count with any other replica, since both may hold pledges. It is not built.
+
 ## Others that stay open
 
 These have their numbers from the later list. Each test is expected to fail.

@@ -1,0 +1,16 @@
+# Deleted jobs showed until the nodes had given their copies back
+
+It was among the known issues, with no test.
+
+| How it showed, after two disks were lost | Cause | Fix |
+| --- | --- | --- |
+| For some seconds deleted jobs showed, and revoked users got in | Replicas answered once merged, and a node offered one copy a second | Note [Hearing the nodes] in `src/store/services/hearing.h` |
+| `get` failed for a program or an input over 16 KiB | A copy with the result had neither | It has all three |
+
+The wait is part of being merged, so every denial heeds it. A check where a user's request comes in would miss the replica that never stopped.
+
+**What remains.** A node that is later than the wait, and an input over 4 MiB.
+
+**Cost.** After two replicas start at once: one call to each node, and up to 1 s if one is missing. Under the warning of a loss, 1 to 4 s. Copies are larger.
+
+**Tests.** `Witnesses.NothingIsAnswered*`, `Witnesses.OneThatCannotGive*`, `Witnesses.AJobComesBack*`.
