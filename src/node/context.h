@@ -1,6 +1,7 @@
 // What the jobs of one node share.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
@@ -73,5 +74,10 @@ struct Context {
   // The worker of a root has ended by the job's own doing.
   std::function<void(const store::Crash&)> on_crash;
 };
+
+// What a job may spill on a node. One that sets its own limit wants to end there.
+inline size_t disk_allowance(size_t job_bytes, size_t memory_bytes, size_t disk_bytes) {
+  return job_bytes == 0 ? disk_bytes : std::min(disk_bytes, job_bytes - std::min(job_bytes, memory_bytes));
+}
 
 }  // namespace lazuli::node

@@ -29,13 +29,6 @@ size_t most_resident_bytes(const Settings& settings) {
          settings.evaluators * kEvaluatorBytes;
 }
 
-// A job that sets its own limit wants to end there.
-size_t disk_bytes(const Settings& settings, const wire::Spec& spec) {
-  const size_t own_bytes = spec.limits().memory_bytes();
-  if (own_bytes == 0) return settings.disk_bytes;
-  return std::min(settings.disk_bytes, own_bytes - std::min(own_bytes, settings.memory_limit_bytes));
-}
-
 }  // namespace
 
 std::unique_ptr<Job> Job::join(const Context& context, RunId run, const net::Peer& parent,
@@ -295,9 +288,10 @@ void Job::load(Time now) {
       static_cast<double>(context_.blocks.counters(run_).store_requests);
   own_counters_["max_seconds_to_code"] = seconds(context_.clock.read(now) - tree_.start());
   phase_ = Phase::kRunning;
-  worker_ =
-      context_.workshop.hire(relay_, Hash::from_bytes(spec_.job()).hex(),
-                             most_resident_bytes(context_.settings), disk_bytes(context_.settings, spec_));
+  worker_ = context_.workshop.hire(
+      relay_, Hash::from_bytes(spec_.job()).hex(), most_resident_bytes(context_.settings),
+      disk_allowance(spec_.limits().memory_bytes(), context_.settings.memory_limit_bytes,
+                     context_.settings.disk_bytes));
   context_.cores.set_worker(run_, worker_.get());
   order(start_order(), now);
   gathering_.loading().begin(now);

@@ -177,7 +177,8 @@ store::NodeUse Node::use() const {
                      .crash = last_crash_,
                      .kills_at_start = settings_.kills_at_start,
                      .is_preemptible = settings_.is_preemptible,
-                     .has_snapshots_folder = vault_.is_shared()};
+                     .has_snapshots_folder = vault_.is_shared(),
+                     .disk_bytes = settings_.disk_bytes};
   for (const auto& [run, job] : jobs_) {
     use.busy += job->busy_time();
     use.live_bytes += job->used_bytes();

@@ -92,8 +92,8 @@ Duration patience_with_hosts(Duration work) { return patience_with_hindrances(wo
 Duration hindered_run_length(Duration so_far) { return std::clamp<Duration>(so_far / 2, 250ms, 15s); }
 
 Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint64_t> node_bytes,
-                      std::span<const size_t> homes, double disk_per_memory) {
-  const bool have_disks = disk_per_memory > 0;
+                      std::span<const size_t> homes, std::span<const uint64_t> disk_bytes) {
+  const bool have_disks = sum_of(disk_bytes) > 0;
   const size_t parts = part_bytes.size();
   const size_t nodes = node_bytes.size();
   std::vector<size_t> order(parts);
@@ -112,8 +112,8 @@ Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint
   const auto can_load = [&](size_t node, size_t part) {
     const uint64_t load = loads[node] + part_bytes[part];
     return (part_bytes[part] < node_bytes[node] && load < most_loaded_bytes(node_bytes[node])) ||
-           static_cast<double>(load) <
-               (kUnspilledShare + disk_per_memory) * static_cast<double>(node_bytes[node]);
+           static_cast<double>(load) < kUnspilledShare * static_cast<double>(node_bytes[node]) +
+                                           static_cast<double>(have_disks ? disk_bytes[node] : 0);
   };
   bool is_tight = false;
   bool is_overloaded = false;

@@ -85,9 +85,9 @@ struct Placement {
   Duration wait{};  // For more nodes to join, after the last one has.
 };
 // Other things being equal, a part goes to its node in `homes`, if that is one. Nodes can spill what none has
-// room for, up to `disk_per_memory` times their own size.
+// room for, up to their `disk_bytes`, if those are given.
 Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint64_t> node_bytes,
-                      std::span<const size_t> homes = {}, double disk_per_memory = 0);
+                      std::span<const size_t> homes = {}, std::span<const uint64_t> disk_bytes = {});
 
 struct Partnership {
   size_t wanted = 0;               // Copies, beside the writer's.

@@ -196,6 +196,7 @@ NodeState NodeLink::Impl::measure() {
   state.set_threads(use.threads);
   state.set_is_preemptible(use.is_preemptible);
   state.set_has_snapshots_folder(use.has_snapshots_folder);
+  state.set_disk_bytes(use.disk_bytes);
   if (busy > Duration{} && span > Duration{})
     state.set_busy_threads(std::round(kSteps * seconds(busy) / seconds(span)) / kSteps);
   state.set_memory_bytes(use.memory_limit_bytes);

@@ -43,6 +43,7 @@ struct NodeUse {
   std::optional<MemoryKills> kills_at_start;
   bool is_preemptible = false;
   bool has_snapshots_folder = false;
+  size_t disk_bytes = 0;
 };
 
 class NodeLink {

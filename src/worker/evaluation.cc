@@ -68,6 +68,7 @@ Evaluation::Evaluation(const Context& context, uint64_t key_range, const wire::S
       guard_(machine_, scheduler_, global_heap_),
       top_sparks_(machine_.heap()),
       is_root_(root == context.node.self()) {
+  if (spec.restore().slow_node() == context.node.self().bytes()) stealing_.presume_slow();
   // A job that sets its own limit wants a leak to end there, and most leaks are of thunks.
   if (is_limit_own_) {
     guard_.spiller().leave_thunks();

@@ -37,6 +37,22 @@ TEST(Laziness, SoItDoesAfterARestore) {
   EXPECT_LT(store::counter(trial.stats(), "thunks_copied"), 100);
 }
 
+// With one node fewer, a host has two of them.
+TEST(Laziness, TheTriesThatNodesHadGrownAreStillOneAfterARestore) {
+  const Program program =
+      Program::compile(LAZULI_SOURCE_DIR "/tests/cluster/open/programs/Kalah.hs", {"6", "1000"});
+  for (const uint64_t seed : {1, 2, 3, 4}) {
+    Trial trial(program, 4, 1ms, {}, seed);
+    trial.run_until_answered(kNever, [&] { return trial.snapshots() >= 1; });
+    trial.network().crash(trial.address(trial.root().value()));
+    if (seed % 2 == 0) trial.start_node(4);
+    trial.finish();
+    EXPECT_EQ(trial.answer(), program.evaluate());
+    EXPECT_EQ(store::counter(trial.stats(), "rollbacks"), 1);
+    EXPECT_LT(store::counter(trial.stats(), "thunks_copied"), 0) << seed;
+  }
+}
+
 // Short runs end while a tree is being made, inside the thunk that picks it.
 TEST(Laziness, AThunkThatOnlyFindsATreeIsNotItsRecipe) {
   for (const auto& [steps, depth] :

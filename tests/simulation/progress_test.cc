@@ -213,6 +213,24 @@ TEST(Restores, APartThatFitsNoNodesMemoryIsSpilledAsItLoads) {
   EXPECT_EQ(lost_seconds_on_smaller_nodes(16), 0);
 }
 
+// Of two small nodes, the root has no disk. Only the other's makes room for the parts.
+TEST(Restores, EachHostCountsWithItsOwnDisk) {
+  const Program program = shelves(36);
+  SnapshotSite site(program,
+                    {.nodes = 4, .is_shared = true, .adjust = [](size_t node, node::Settings& settings) {
+                       small_from(4)(node, settings);
+                       settings.disk_bytes = node == 5 ? size_t{64} << 20 : 0;
+                       settings.is_preemptible = node == 5;
+                     }});
+  ASSERT_TRUE(site.await_heap_of(size_t{18} << 20));
+  site.kill_all();
+  for (const size_t node : {4, 5}) site.start_node(node);
+  ASSERT_TRUE(site.run_until(
+      [&] { return site.root_job() != nullptr && site.root_job()->spec().has_restore(); }, 1min));
+  EXPECT_EQ(site.beside_root(), 4);
+  expect_no_loss(site, 10min);
+}
+
 TEST(Restores, OneThatFitsNoNodesDiskEitherIsSplit) {
   const double lost_seconds = lost_seconds_on_smaller_nodes(24);
   KNOWN_BUG(EXPECT_EQ(lost_seconds, 0), "lost_seconds");

@@ -213,6 +213,26 @@ TEST(Snapshots, ASlowRootHandsItsJobOver) {
   EXPECT_LT(time(0), 1.1 * time(1));
 }
 
+TEST(Snapshots, AndIsThenGivenNoPartAndOneSparkAtATime) {
+  const Program program = workload("share", {"rounds", "1", "8", "30"});
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Trial trial(program, 4, 10ms, {}, seed);
+    trial.network().run_for(1s);
+    const size_t slow = trial.root().value();
+    trial.node(slow)->slow_down(5);
+    size_t most_tasks = 0;
+    trial.run_until_answered(trial.network().now() + 5s, [&] {
+      for (const auto& [run, job] : trial.node(slow)->node().jobs()) {
+        if (job->spec().has_restore() && job->evaluation() != nullptr)
+          most_tasks = std::max(most_tasks, job->evaluation()->scheduler().tasks().ready());
+      }
+      return false;
+    });
+    EXPECT_GT(most_tasks, 0) << seed;
+    EXPECT_LE(most_tasks, 2) << seed;  // One may be for a request.
+  }
+}
+
 // The last spark of a round would take it five times as long.
 TEST(Snapshots, AndThenHoldsUpNoRound) {
   const Program program = workload("share", {"rounds", "1", "8", "30"});

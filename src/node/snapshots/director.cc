@@ -175,14 +175,15 @@ policy::Placement Director::place_on(const std::vector<net::Peer>& nodes) const 
   }
   const uint64_t job_bytes = spec_.limits().memory_bytes() == 0 ? UINT64_MAX : spec_.limits().memory_bytes();
   std::vector<uint64_t> node_bytes;
+  std::vector<uint64_t> disk_bytes;
   for (const net::Peer& node : nodes) {
     const store::OddNode* odd = oddity_of(node);
-    node_bytes.push_back(
-        std::min(job_bytes, odd != nullptr ? odd->memory_bytes() : context_.settings.memory_limit_bytes));
+    const uint64_t memory_bytes = odd != nullptr ? odd->memory_bytes() : context_.settings.memory_limit_bytes;
+    node_bytes.push_back(std::min(job_bytes, memory_bytes));
+    disk_bytes.push_back(disk_allowance(spec_.limits().memory_bytes(), memory_bytes,
+                                        odd != nullptr ? odd->disk_bytes() : context_.settings.disk_bytes));
   }
-  const double disk_per_memory = static_cast<double>(context_.settings.disk_bytes) /
-                                 static_cast<double>(context_.settings.memory_limit_bytes);
-  return policy::place_parts(part_bytes, node_bytes, homes, job_bytes == UINT64_MAX ? disk_per_memory : 0);
+  return policy::place_parts(part_bytes, node_bytes, homes, disk_bytes);
 }
 
 const store::OddNode* Director::oddity_of(const net::Peer& node) const {
@@ -197,6 +198,10 @@ bool Director::is_poor_host(const net::Peer& node) const {
   return std::ranges::count(lessons_.unfit_hosts(), node.bytes()) > 0 ||
          (!(odd != nullptr ? odd->has_snapshots_folder() : context_.vault.is_shared()) &&
           std::ranges::any_of(source_.parts(), is_in_shared_folder));
+}
+
+bool Director::is_slow_host(const net::Peer& node) const {
+  return node != context_.transport.self() && node.bytes() == lessons_.slow_host();
 }
 
 Time Director::place(Time now) {
@@ -215,6 +220,14 @@ Time Director::place(Time now) {
     nodes = all;
     placement = place_on(nodes);
   }
+  // Started tasks cannot leave their host.
+  if (std::vector<net::Peer> quick = nodes;
+      std::erase_if(quick, std::bind_front(&Director::is_slow_host, this)) > 0) {
+    if (policy::Placement without = place_on(quick); without.fits && without.wait == Duration{}) {
+      nodes = std::move(quick);
+      placement = std::move(without);
+    }
+  }
   if (!placement.fits) {
     load_obstacle_ =
         make_obstacle(wire::Obstacle::OUT_OF_REACH, "the nodes have too little memory for its parts");
@@ -227,6 +240,7 @@ Time Director::place(Time now) {
   restore.set_folder(source_.folder());
   restore.set_key_ranges(source_.key_ranges());
   restore.set_crowded_share(placement.crowded_share);
+  restore.set_slow_node(lessons_.slow_host());
   for (const size_t host : placement.hosts) restore.add_hosts(nodes[host].bytes());
   std::vector<uint64_t> part_bytes;
   for (store::SnapshotPart part : source_.parts()) {
@@ -441,6 +455,7 @@ void Director::on_committed() {
   heap_bytes_ = offered_heap_bytes_;
   saved_work_ = offered_work_;
   has_moved_ = tree_.cut().epoch() == moving_epoch_;
+  lessons_.set_slow_host(has_moved_ ? context_.transport.self().bytes() : "");
   hindered_ = {};
   lessons_.clear_unfit_hosts();
   lessons_.clear_keeperless_seconds();

@@ -92,6 +92,7 @@ class Director {
   [[nodiscard]] policy::Placement place_on(const std::vector<net::Peer>& nodes) const;
   [[nodiscard]] const store::OddNode* oddity_of(const net::Peer& node) const;
   [[nodiscard]] bool is_poor_host(const net::Peer& node) const;
+  [[nodiscard]] bool is_slow_host(const net::Peer& node) const;
   Time load(Time now, bool is_running);
   void on_obstacle(wire::Obstacle obstacle);
   void pass_over();

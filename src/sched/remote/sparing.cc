@@ -59,6 +59,7 @@ Appetite Sparing::appetite(Time now) {
         kind == Wish::kEarlier ? std::vector<Grains::Key>{} : scheduler_.tasks().stalls().held(now)};
   };
   if (scheduler_.admission_time() > now || load.urgent >= width) return {};
+  if (is_presumed_slow_ && load.ready + scheduler_.tasks().stalled() >= width) return {};
   const auto is_free = [&](const Group& group) { return !scheduler_.is_held(group, now); };
   if (load.ready < width && sparks_.earliest(is_free) == nullptr) return wish(Wish::kIdle);
   if (load.backlog.count > 0 && load.backlog.count + load.urgent == load.ready && load.ready >= width) {

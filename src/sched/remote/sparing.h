@@ -49,6 +49,9 @@ class Sparing {
   // The size of the roster.
   void set_nodes(size_t nodes) { nodes_ = nodes; }
   // Of the link to the node that it last dealt with.
+  // Such a node would begin one spark after another while the first waits for data, and none could leave it.
+  void set_presumed_slow(bool is_slow) { is_presumed_slow_ = is_slow; }
+  [[nodiscard]] bool is_presumed_slow() const { return is_presumed_slow_; }
   void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
   // With what a message costs its two ends.
@@ -94,6 +97,7 @@ class Sparing {
   graph::GlobalHeap& heap_;
   Sparks& sparks_;
   policy::Debt debt_{scheduler_.evaluators()};
+  bool is_presumed_slow_ = false;
   size_t nodes_ = 1;
   Duration round_trip_ = 200us;
   Time sleepers_woke_at_;

@@ -32,6 +32,8 @@ constexpr Duration kQuietTime = 20ms;
 constexpr double kSlowShare = 0.3;
 constexpr int kMostSlowPaces = 5;
 constexpr Duration kSlowPerPace = 1s;
+// A node that is presumed slow has one request open at a time, and waits this much longer for it.
+constexpr Duration kSlowPatience = 100ms;
 // A straggler that has been relieved steals nothing for this long.
 constexpr Duration kReliefTime = 5s;
 // A busy machine may hold up any process for a moment.
@@ -235,6 +237,11 @@ Time Stealing::seek_while_idle(const Appetite& appetite, Time now) {
     last_attempt_ = now;
     return question_->deadline;
   }
+  // Several lifelines can answer at once.
+  if (sparing_.is_presumed_slow()) {
+    refusals_ = 0;
+    return relieved_until_ = now + kSlowPatience;
+  }
   wire::Steal message;
   write_kinds(*message.mutable_lifeline()->mutable_held(), appetite.held);
   message.mutable_lifeline()->set_is_new(is_new());
@@ -295,7 +302,7 @@ void Stealing::ask(const net::Peer& victim, const Appetite& appetite, Time now) 
                  timing.count);
   }
   request.set_takes_bundles(bundles_.are_welcome());
-  if (is_hungry(appetite.kind) && !stands_at_ && victim == last_victim_) {
+  if (is_hungry(appetite.kind) && !stands_at_ && victim == last_victim_ && !sparing_.is_presumed_slow()) {
     request.set_stands(true);
     stands_at_ = victim;
     told_held_ = appetite.held;
@@ -306,6 +313,7 @@ void Stealing::ask(const net::Peer& victim, const Appetite& appetite, Time now) 
   sparing_.set_round_trip(host_.estimate(victim).round_trip);
   question_ = {victim, appetite.kind,
                now + (appetite.kind == Wish::kSoon ? kNotice : kPatience) + 2 * sparing_.round_trip()};
+  if (sparing_.is_presumed_slow()) question_->deadline += kSlowPatience;
   ++counters_.requests;
 }
 
@@ -411,6 +419,7 @@ void Stealing::on_pace(const Pace& pace, Time now) {
   slow_paces_ =
       share_ < kSlowShare ? std::min(slow_paces_ + 1, kMostSlowPaces) : std::max(slow_paces_ - 1, 0);
   if (share_ < kSlowShare) slow_share_ = share_;
+  if (slow_paces_ == 0) sparing_.set_presumed_slow(false);
   if (pace.lag() < kLeastLag || 2 * pace.lag() < now - scheduler_.tasks().first_start().value_or(now)) return;
   wire::Steal message;
   message.mutable_straggling()->set_share(share_);

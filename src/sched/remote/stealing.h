@@ -67,6 +67,8 @@ class Stealing {
   Stealing(Scheduler& scheduler, graph::GlobalHeap& heap, Bundles& bundles, Host& host, const net::Peer& self,
            const CodeNumbers& code, Time now);
 
+  // Until it has measured otherwise.
+  void presume_slow() { sparing_.set_presumed_slow(true); }
   // `first_victim` is asked next.
   void set_roster(const Roster& roster, const std::optional<net::Peer>& first_victim);
   // The node will take no more work.

@@ -31,12 +31,13 @@ void list_odd_nodes(const Roster::Nodes& nodes, const net::Peer& root, RootOrder
   if (found == nodes.end()) return;
   const NodeState& usual = found->second;
   for (const auto& [node, state] : nodes) {
-    if (state.memory_bytes() == usual.memory_bytes() &&
+    if (state.memory_bytes() == usual.memory_bytes() && state.disk_bytes() == usual.disk_bytes() &&
         state.has_snapshots_folder() == usual.has_snapshots_folder())
       continue;
     OddNode& odd = *order.add_odd_nodes();
     odd.set_peer(node.bytes());
     odd.set_memory_bytes(state.memory_bytes());
+    odd.set_disk_bytes(state.disk_bytes());
     odd.set_has_snapshots_folder(state.has_snapshots_folder());
   }
 }
