@@ -8,7 +8,9 @@
 //     stand-in --+-- its host answers with an address, and holds that -------> a placeholder
 //                '-- its message was in flight, or its node had no part -----> its recipe, or else its route
 //
-// No address outlives a run. Each import keeps the ways of its route that start from this node.
+// Each import keeps the ways of its route that start from this node. No address outlives a run, but that of a
+// tree (see Note [Tree recipes]), which must be one on all nodes before any task runs. It keeps its slot, at
+// the new root, which gives out none that an earlier root has.
 //
 // Note [Guards]
 // Any part but the root's may lack a value, since its lender runs a loan again if that fails. A plain link
@@ -65,6 +67,7 @@ class CrossingsWriter {
   std::string finish();
 
  private:
+  void add_trees();
   void add_export(ExportName name, Value value);
   void add_import(ImportRole role, Value route, PeerId exporter, ExportName name);
   void write_name(ByteWriter& out, ExportName name);
@@ -111,7 +114,10 @@ class CrossingsJoiner {
   // No stand-in is left, and no node will ask for an export.
   [[nodiscard]] bool is_done() const { return has_asked_ && neighbours_.empty(); }
   // Some time after that, since a node may name an export of one that it has never heard from.
-  void drop_exports() { exports_ = {}; }
+  void drop_exports() {
+    exports_ = {};
+    trees_.clear();
+  }
 
  private:
   // The exporter, and then an ExportName.
@@ -129,6 +135,13 @@ class CrossingsJoiner {
     Name name;
   };
 
+  struct Tree {
+    heap::Handle value;
+    heap::Handle recipe;
+    Address address;
+    std::set<net::Peer> readers;
+  };
+
   // A host that this one imports from or exports to. It is watched until both have had their answers.
   struct Neighbour {
     std::vector<size_t> imports;
@@ -136,6 +149,8 @@ class CrossingsJoiner {
     bool has_asked = false;
   };
 
+  void read_trees(ByteReader in, std::span<const net::Peer> peers, std::span<const Value> values);
+  void join_trees();
   std::vector<Value> read_links(ByteReader in, std::span<const Value> values);
   Neighbour& meet(const net::Peer& host);
   void part_from(const net::Peer& host, bool is_lost);
@@ -155,6 +170,7 @@ class CrossingsJoiner {
   Send send_;
   absl::flat_hash_map<Name, Export> exports_;
   std::vector<Import> imports_;
+  std::vector<Tree> trees_;  // They are kept until the root has said whether it needs them.
   size_t parts_ = 0;
   size_t root_imports_ = 0;  // The first so many are of the root's part.
   std::map<net::Peer, Neighbour> neighbours_;

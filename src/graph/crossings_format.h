@@ -3,7 +3,8 @@
 //   peers      each net::Peer, the writer first
 //   readers    the peers that had holds or loans
 //   constants  at the root: each one's code and value
-//   trees      at the root: the recipe and the value of each that it has sent
+//   trees      the writer's next slot, and then for each tree that has travelled as a recipe: its value, its
+//              recipe, one more than its slot at the root or else 0, and the peers that hold it there
 //   exports    an ExportName, and the value
 //   links      a LinkKind, and then: the recipe; the rest, a field and a count; or two rests
 //   imports    an ImportRole, the route, the exporter and an ExportName

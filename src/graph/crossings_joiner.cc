@@ -45,10 +45,7 @@ void CrossingsJoiner::add_part(std::string_view bytes, std::span<const Value> va
     const auto code = static_cast<uint32_t>(in.varint());
     heap_.constants[code] = {heap, item(values, in.varint())};
   }
-  for (ByteReader in(part.sized()); !in.done();) {
-    const Value recipe = item(values, in.varint());
-    heap_.tables.trees.restore(recipe, item(values, in.varint()));
-  }
+  read_trees(ByteReader(part.sized()), peers, values);
   for (ByteReader in(part.sized()); !in.done();) {
     const Name name{writer, item(peers, in.varint()), in.varint(), in.varint()};
     const Value value = item(values, in.varint());
@@ -63,6 +60,47 @@ void CrossingsJoiner::add_part(std::string_view bytes, std::span<const Value> va
   }
   if (++parts_ == 1 && heap_.tables.options.self == heap_.tables.options.root)
     root_imports_ = imports_.size();
+}
+
+void CrossingsJoiner::read_trees(ByteReader in, std::span<const net::Peer> peers,
+                                 std::span<const Value> values) {
+  Tables& tables = heap_.tables;
+  const uint64_t next_slot = in.varint();
+  if (parts_ == 0 && tables.options.self == tables.options.root) tables.directory.start_slots_at(next_slot);
+  while (!in.done()) {
+    Tree& tree = trees_.emplace_back();
+    tree.value = {tables.heap, item(values, in.varint())};
+    tree.recipe = {tables.heap, item(values, in.varint())};
+    if (const uint64_t number = in.varint(); number > 0)
+      tree.address = {tables.links.id_of(tables.options.root), number - 1};
+    for (ByteReader readers(in.sized()); !readers.done();) {
+      const auto host = hosts_.find(item(peers, readers.varint()));
+      if (host != hosts_.end() && host->second != tables.options.self) tree.readers.insert(host->second);
+    }
+  }
+}
+
+// A node has one object for an address. A second copy stays a tree of its own at the root. Elsewhere it gives
+// way to the first, since the root is sent no recipe.
+void CrossingsJoiner::join_trees() {
+  Tables& tables = heap_.tables;
+  std::vector<heap::Heap::Substitution> seconds;
+  for (const Tree& tree : trees_) {
+    const Value value = tree.value.get();
+    const Value recipe = tree.recipe.get();
+    const bool can_be_named = tree.address && value.is_evaluated() && !is_leaf(value) &&
+                              !value.pointers().empty() && tables.directory.find(value) == kNoEntry;
+    const Entry first = can_be_named ? tables.directory.find(tree.address) : kNoEntry;
+    if (can_be_named && first == kNoEntry) {
+      tables.trees.restore({tree.address, value, recipe});
+    } else if (tables.options.self == tables.options.root) {
+      tables.trees.restore({{}, value, recipe});
+    } else if (can_be_named) {
+      seconds.push_back({value, tables.directory.value(first)});
+    }
+  }
+  tables.trees.name();
+  if (!seconds.empty()) tables.heap.substitute(seconds);
 }
 
 std::vector<Value> CrossingsJoiner::read_links(ByteReader in, std::span<const Value> values) {
@@ -93,7 +131,7 @@ bool CrossingsJoiner::is_lent_selector(const Import& import) const {
 }
 
 void CrossingsJoiner::join_here() {
-  heap_.tables.trees.name();
+  join_trees();
   for (size_t number = 0; number < imports_.size(); ++number) {
     Import& import = imports_[number];
     const auto host = hosts_.find(std::get<0>(import.name));

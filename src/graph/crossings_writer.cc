@@ -22,11 +22,8 @@ CrossingsWriter::CrossingsWriter(Innards heap, Keep keep) : heap_(std::move(heap
       constants_.varint(code);
       constants_.varint(keep_(value));
     }
-    for (const TreeRecipes::Sent& tree : heap_.tables.trees.sent()) {
-      trees_.varint(keep_(tree.recipe));
-      trees_.varint(keep_(tree.value));
-    }
   }
+  add_trees();
 
   std::vector<Entry> held;
   for (const auto& [reader, entry] : tables.directory.holds()) {
@@ -51,6 +48,22 @@ CrossingsWriter::CrossingsWriter(Innards heap, Keep keep) : heap_(std::move(heap
     if (const Region* own = piece::is_exit(piece) ? heap_.tables.regions.find({kSelf, region}) : nullptr)
       add_export(ExportName::of(Regions::address_of_exit(*own, piece)), value);
   });
+}
+
+void CrossingsWriter::add_trees() {
+  Tables& tables = heap_.tables;
+  trees_.varint(tables.directory.next_slot());
+  for (const auto& [address, value, recipe] : tables.trees.sent()) {
+    const bool is_roots = address && tables.links.peer(address.origin) == tables.options.root;
+    if (!is_roots && tables.options.self != tables.options.root) continue;
+    for (const uint64_t number : {keep_(value), keep_(recipe), is_roots ? address.slot + 1 : 0})
+      trees_.varint(number);
+    ByteWriter readers;
+    if (const Entry entry = address.origin == kSelf ? tables.directory.find(address) : kNoEntry;
+        entry != kNoEntry)
+      tables.directory.for_each_holder(entry, [&](PeerId reader) { write_peer(readers, reader); });
+    trees_.sized(readers.view());
+  }
 }
 
 // A region's card is no value. What its references stand for is exported piece by piece.

@@ -40,16 +40,19 @@ TEST(Laziness, SoItDoesAfterARestore) {
 // With one node fewer, a host has two of them.
 TEST(Laziness, TheTriesThatNodesHadGrownAreStillOneAfterARestore) {
   const Program program =
-      Program::compile(LAZULI_SOURCE_DIR "/tests/cluster/open/programs/Kalah.hs", {"6", "1000"});
-  for (const uint64_t seed : {1, 2, 3, 4}) {
-    Trial trial(program, 4, 1ms, {}, seed);
-    trial.run_until_answered(kNever, [&] { return trial.snapshots() >= 1; });
-    trial.network().crash(trial.address(trial.root().value()));
+      Program::compile(LAZULI_SOURCE_DIR "/tests/cluster/open/programs/Kalah.hs", {"8", "1000"});
+  for (const uint64_t seed : {1, 2}) {
+    Trial trial(program, 4, 40us, {}, seed);
+    ASSERT_FALSE(trial.run_until_answered(trial.network().now() + 110ms));
     if (seed % 2 == 0) trial.start_node(4);
+    trial.network().run_for(5ms);
+    const size_t root = trial.root().value();
+    trial.node(root)->node().drain(trial.network().now());
+    trial.network().transport(trial.address(root)).wake();
     trial.finish();
     EXPECT_EQ(trial.answer(), program.evaluate());
     EXPECT_EQ(store::counter(trial.stats(), "rollbacks"), 1);
-    EXPECT_LT(store::counter(trial.stats(), "thunks_copied"), 0) << seed;
+    EXPECT_LT(store::counter(trial.stats(), "thunks_copied"), 100) << seed;
   }
 }
 

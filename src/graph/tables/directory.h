@@ -76,6 +76,11 @@ class Directory {
     return entry;
   }
   [[nodiscard]] uint64_t next_slot() const { return next_slot_; }
+  // Before any is given out. The lower ones keep their meaning from the run that a snapshot was taken of.
+  void start_slots_at(uint64_t slot) {
+    LAZULI_CHECK_JOB(next_slot_ == 0);
+    next_slot_ = slot;
+  }
   // The object's entry, with a new address if it has none.
   Entry name(Value object) {
     const Entry entry = find(object);

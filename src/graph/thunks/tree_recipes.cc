@@ -24,12 +24,34 @@ void TreeRecipes::offer(Value recipe, Value value) {
     trees_.push_back({.value = value, .recipe = recipe, .code = tables_.code.of(recipe.header()).number});
 }
 
-void TreeRecipes::restore(Value recipe, Value value) {
+void TreeRecipes::restore(const Sent& tree) {
+  const auto& [address, value, recipe] = tree;
+  const PeerId sender = address.origin == kSelf ? kNoPeer : address.origin;
   trees_.push_back({.value = value,
                     .recipe = recipe,
                     .code = tables_.code.of(recipe.header()).number,
+                    .address = address,
+                    .sender = sender,
                     .expires_at = kNever,
                     .is_judged = true});
+  if (!address) return;
+  addresses_.insert(address);
+  Directory& directory = tables_.directory;
+  const Entry entry = directory.bind(address, value);
+  directory.set(entry, Flag::Shared);
+  if (sender == kNoPeer) return;
+  directory.set(entry, Flag::Repeated);
+  directory.add_reader(entry, sender);
+  tables_.thunks.keep({value, address, sender}, /*is_new=*/true);
+}
+
+void TreeRecipes::restore_reader(Address address, PeerId reader) {
+  const auto tree = std::ranges::find(trees_, address, &Tree::address);
+  const Entry entry = tables_.directory.find(address);
+  if (tree == trees_.end() || entry == kNoEntry) return;
+  tables_.holds.add(reader, entry);
+  tree->is_needed = tree->is_needed || !tree->is_traced_once;
+  tree->has_news = has_news_ = true;
 }
 
 template <typename Test>

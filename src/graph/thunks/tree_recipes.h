@@ -47,8 +47,11 @@ class TreeRecipes : private heap::Roots {
   // `recipe` is a copy of a cheap thunk that has made `value`. Nothing may enter it.
   void offer(Value recipe, Value value);
 
-  // For one that had been sent before a snapshot. It is not judged again.
-  void restore(Value recipe, Value value);
+  // For one that had been sent or received before a snapshot. It is not judged again. Without an address, it
+  // is a new tree of this node's.
+  void restore(const Sent& tree);
+  // At the root, for a node that has restored that tree too.
+  void restore_reader(Address address, PeerId reader);
 
   // Gives addresses to the trees that may travel as recipes. Call it before packing.
   void name();

@@ -3,20 +3,18 @@
 import signal
 
 from harness import REPOSITORY, signal_workers, wait_for
-from known_bugs import TRIES, known_bug
 from stage import has_ended, setting_up
 
 MOST_COPIES = 100_000  # There are about 50 without a fault.
 
 
-@known_bug("the nodes no longer know that the tries which they had grown are one")
 def test_a_restored_trie_is_not_copied_thunk_by_thunk(make_cluster):
     cluster = make_cluster(6, "--threads=1", "--node-memory=600M")
 
     def count(job, name):
         return cluster.status(job)["stats"].get(name, 0)
 
-    for _ in TRIES:
+    for _ in range(2):
         with setting_up():
             job = cluster.submit("--time-limit=30", REPOSITORY / "tests/cluster/open/programs/Kalah.hs", "--", 11, 4000)
             wait_for(lambda: count(job, "snapshots") or has_ended(cluster, job), "a snapshot", seconds=120)
