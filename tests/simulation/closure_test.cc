@@ -62,7 +62,12 @@ class LostDeposits : public testing::Test {
 
   // The newest snapshot is tried once, since only that shows that it needs what it lacks.
   void expect_return_to_sound_snapshot() {
+    const Time lost_at = site_.network().now();
     ASSERT_TRUE(site_.await_commits(3));
+    store::Stats stats;
+    store::Progress progress;
+    site_.root_job()->director().describe(stats, progress, site_.network().now());
+    EXPECT_GE(progress.snapshot_age_seconds(), seconds(site_.network().now() - lost_at));
     site_.finish();
     EXPECT_EQ(site_.status().stats().restarts(), 0);
     EXPECT_EQ(later_runs(site_.status().stats()), 2);
@@ -87,10 +92,14 @@ TEST_F(LostDeposits, SoDoesALinkThatBreaksAndIsMended) {
   expect_return_to_sound_snapshot();
 }
 
-TEST_F(LostDeposits, AReplicaThatIsAwayExcusesNoSnapshot) {
-  site_.network().crash(site_.replicas().back());
-  site_.network().crash(site_.address(keeper_));
-  expect_return_to_sound_snapshot();
+// A run that has lost a peer puts no blame on its snapshot.
+TEST(Closure, AReplicaThatDiesIsNoLostPeer) {
+  const Program program = hoards(1, 4, 5000, 100'000);
+  SnapshotSite site(program, {});
+  ASSERT_TRUE(site.await_commits(1));
+  site.network().crash(site.replicas().back());
+  site.finish();
+  EXPECT_EQ(store::counter(site.status().stats(), "peers_lost"), 0);
 }
 
 }  // namespace

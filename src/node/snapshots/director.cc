@@ -154,6 +154,8 @@ void Director::choose(std::vector<store::SnapshotSlot> slots) {
     slot_ = probation_ > 0 || snapshot.is_doubtful() ? slots.front().number() % 2 : (slot.number() + 1) % 2;
     source_rank_ = slot.rank();
     is_in_doubt_ = snapshot.is_doubtful() && &slot != &slots.back();
+    const store::Snapshot& fallback = snapshot.is_doubtful() ? slots.back().snapshot() : snapshot;
+    if (!fallback.is_doubtful()) sound_work_ = duration_of(fallback.work_seconds());
     source_ = std::move(*slot.mutable_snapshot());
     saved_work_ = duration_of(source_.work_seconds());
     if (!is_first_run_) ++rollbacks_;
@@ -415,8 +417,8 @@ void Director::commit(wire::Gathered gathered, Time now) {
   if (!gathered.obstacle().empty() || gathered.is_interrupted()) return end_cut(gathered.obstacle(), now);
   auto& parts = *gathered.mutable_parts();
   detour_ = gathered.detour();
-  const bool is_sound = gathering_.own_summary().is_self_sufficient() || is_closed(gathered);
-  offered_doubtful_ = !is_sound || !detour_.empty();
+  offered_sound_ = gathering_.own_summary().is_self_sufficient() || is_closed(gathered);
+  offered_doubtful_ = !offered_sound_ || !detour_.empty();
   std::ranges::find(parts, context_.transport.self().bytes(), &store::SnapshotPart::writer)->Swap(&parts[0]);
 
   store::SnapshotSlot slot;
@@ -454,6 +456,8 @@ void Director::on_committed() {
   ++commits_;
   heap_bytes_ = offered_heap_bytes_;
   saved_work_ = offered_work_;
+  lacks_values_ = !offered_sound_;
+  if (offered_sound_) sound_work_ = saved_work_;
   has_moved_ = tree_.cut().epoch() == moving_epoch_;
   lessons_.set_slow_host(has_moved_ ? context_.transport.self().bytes() : "");
   hindered_ = {};
@@ -510,7 +514,8 @@ void Director::describe(store::Stats& stats, store::Progress& progress, Time now
   more["snapshots"] = static_cast<double>(commits_);
   more["snapshot_bytes"] = static_cast<double>(heap_bytes_);
   more["snapshot_seconds"] = seconds(spent_);
-  progress.set_snapshot_age_seconds(seconds(now - committed_cut_at_ + (has_lost_base_ ? saved_work_ : 0s)));
+  const Duration sure_work = has_lost_base_ ? 0s : lacks_values_ ? sound_work_ : saved_work_;
+  progress.set_snapshot_age_seconds(seconds(now - committed_cut_at_ + saved_work_ - sure_work));
   progress.set_parting_seconds(tree_.state() == JobTree::State::kRunning ? seconds(parting_patience(now))
                                                                          : 0);
   progress.set_is_root_slow(has_moved_);

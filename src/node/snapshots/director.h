@@ -140,7 +140,9 @@ class Director {
   uint64_t probation_ = 0;  // In snapshots.
 
   FilesInUse files_;
+  bool offered_sound_ = false;
   bool offered_doubtful_ = false;
+  bool lacks_values_ = false;  // The newest that this run has committed does.
   bool uses_own_disks_ = false;
   bool has_lone_copy_ = false;  // Of some file, though the job has other nodes.
   std::string detour_;          // As in wire::Gathered.
@@ -162,6 +164,7 @@ class Director {
 
   Time committed_cut_at_;
   Duration saved_work_{};
+  Duration sound_work_{};  // Of the newest snapshot that lacks no value.
   Duration offered_work_{};
   uint64_t commits_ = 0;
   Duration spent_{};
