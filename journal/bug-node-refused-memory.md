@@ -17,6 +17,6 @@ At first each such refusal counted as a failed start, so 15 s of them on the onl
 **Cost.** 32 MiB of addresses and 1 MiB of pages in each node. Its threads share the allocator's lock, which has not been timed. A node that waits is not started again by its supervisor.
 
 **Likewise.** A refused allocation in a running worker failed its job at once, with "internal error". It now costs that worker, as a crash does.
-A refused reservation of addresses for the heap is still taken for the job's own want of memory.
+[Refused addresses](bug-worker-refused-addresses.md) are now the node's fault.
 
 **Tests.** `MemoryReserveDeathTest.*`, `test_a_refused_allocation_costs_a_job_only_its_worker` and `tests/cluster/test_node_limits.py`.

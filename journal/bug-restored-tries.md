@@ -1,6 +1,6 @@
 # After a restore, a search over a lazy memo trie took ten times as long
 
-Case: search-1, found by the tester of searches, a model. Partly open.
+Case: search-1, found by the tester of searches, a model.
 
 **How it showed.** After its root was killed, `kalah 11 4000` on 8x2 took 90 s and copied 27 million thunks. A new start takes 4 to 9 s, and copies about 45.
 
@@ -8,9 +8,11 @@ Case: search-1, found by the tester of searches, a model. Partly open.
 
 **Fix.** The root's part has the recipes that it has sent. The case's script then passed its four tries, with at most a million copies.
 
-**Still open.** Of seven further runs, two still copied over 5 million thunks and passed 25 s. By reading, what each other node had grown comes back as plain data with no address, and goes along with that node's sparks.
-Restoring those as trees of their own was tried, and three runs of six were as slow. Perhaps the root fetches them, since it is never sent a recipe. They should get the address of the root's tree as the parts are joined.
+But what each other node had grown came back as plain data with no address, and went along with that node's sparks: two runs of four still copied over 100,000 thunks.
+Now every part has its trees, and each keeps its slot at the new root, which gives out no slot that an earlier root has. So all copies have one address before any task runs. Four runs copied 14 to 21.
 
-**Cost.** Two numbers in the root's part for each tree. One that has died since the last major collection is written too.
+**What failed.** Restoring the copies as trees of their own, since the root is sent no recipe. Asking the root for the address would come too late.
 
-**Tests.** `Laziness.SoItDoesAfterARestore`. `test_a_restored_trie_is_not_copied_thunk_by_thunk` is expected to fail.
+**Cost.** A host other than the root that gets two copies keeps one, and grows the other's entries again. That takes a major collection. The root's addresses are longer after a restore.
+
+**Tests.** `Laziness.SoItDoesAfterARestore`, `Laziness.TheTriesThatNodesHadGrown*` and `test_a_restored_trie_is_not_copied_thunk_by_thunk`.

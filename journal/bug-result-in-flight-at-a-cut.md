@@ -12,7 +12,7 @@ Before, 4 of 40 jobs on real processes went back more than once. Now 0 of 59 do.
 
 **What was considered.** Saving the addresses of inputs that were let go would not do: nothing holds them, so no part exports them.
 
-**What remains.** A packet without addresses, such as a plain number, is not acknowledged. A short spark with such a result still falls back on its recipe. No failure from that has been seen.
+**Later.** [Results without addresses](bug-stolen-back-after-a-restore.md) needed the same.
 
 **Cost.** A result lives at its borrower for a round trip and up to 50 ms longer. No message is added.
 

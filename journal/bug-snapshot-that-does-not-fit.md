@@ -14,6 +14,7 @@ A bale is then one frame of the part, so its objects are neighbours by address a
 **Cost.** Such a load expands each frame twice, on one thread. Other loads are as before. After 30 s with too few nodes, a job now goes on slowly on those, where it used to wait for more.
 
 **Still open.** A part that is larger than every node's memory and disk together, which by default is 2.75 times the memory. Its bales would have to go to other nodes before the run has begun. That was not tried.
+Several hosts could each load the part and keep a share of its bales, as exports. But each holds all of the compressed frames while it loads, so that would only move the limit.
 
 **Tests.** `Restores.WhatNoNodeHasRoomForIsSpilled`, `Restores.APartThatFitsNoNodesMemory*`, `Heaps.ThatAreSpilledAsTheyLoad*`, and seeds with `LAZULI_SWITCHES=+overflow`.
 `Restores.OneThatFitsNoNodesDiskEitherIsSplit` is expected to fail.

@@ -1,14 +1,16 @@
-# A snapshot that was taken after a restore could lack a spark's input
+# A snapshot could lack a spark's input
 
-On record as K39, found by the simulator. It no longer shows, but is not known to be mended.
+On record as K39, found by the simulator.
 
 **How it showed.** In about 1 seed of 400 of `simulate --faults rollbacks --shapes 'memos private'`, a job went back further than its last snapshot. The root had let go of an input, and a result was in flight.
 
-**Cause.** By reading: after a restore a loan is a plain placeholder, so if the root steals that thunk back, its variables have no route.
+**Cause.** A short spark's result without an address, such as a number, was not acknowledged, so its borrower did not keep it. In flight at a cut it was in no part, and the spark ran again from its recipe.
+But the recipe's inputs are in no part either, once they have been let go. That needs each to have a route. It has none if the root is full, or has stolen the thunk back after a restore, which was first taken for the whole cause.
 
-**What was tried.** Seeds 500 to 2,099 pass at 3824a504. They run under a stricter check than before: a repeated restore is excused only for a host that the simulator has killed.
-[Results in flight](bug-result-in-flight-at-a-cut.md) are now mostly saved, which may be why. But 5,200 seeds had passed before that too.
-Seeds 10,000 to 10,599 pass just before 57b5e1f7. The supposed cause is still in the code: `Mentions::route_below` gives routes only to the variables of a loan.
-So this is one case of a [limit of repair](../docs/repair.md#limits): a thunk that the root has stolen has no route to its input.
+**Fix.** Every result is acknowledged, and kept until then. So without a fault, no restore needs an input that was let go. The rule for long sparks is gone.
 
-**Test.** None fails, so none is marked as expected to.
+**What failed.** Thousands of seeds no longer showed it, nor did seeds with much shedding. The test drains a full root at the moment that a result is sent. It does not rebuild the first seed's theft.
+
+**Cost.** Two or three bytes for each plain result, sent with the next message or within 50 ms. Not timed.
+
+**Test.** `Closure.ASnapshotHasTheResultsThatAreOnTheirWay`: 14 further runs for 12 drains before, and 12 now.
