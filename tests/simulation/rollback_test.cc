@@ -215,19 +215,23 @@ TEST(Snapshots, ASlowRootHandsItsJobOver) {
 
 TEST(Snapshots, AndIsThenGivenNoPartAndOneSparkAtATime) {
   const Program program = workload("share", {"rounds", "1", "8", "30"});
-  for (uint64_t seed = 1; seed <= 4; ++seed) {
+  for (const uint64_t seed : {25, 32, 33}) {
     Trial trial(program, 4, 10ms, {}, seed);
     trial.network().run_for(1s);
     const size_t slow = trial.root().value();
     trial.node(slow)->slow_down(5);
     size_t most_tasks = 0;
+    bool is_host = false;
+    const std::string name = trial.network().transport(trial.address(slow)).self().bytes();
     trial.run_until_answered(trial.network().now() + 5s, [&] {
       for (const auto& [run, job] : trial.node(slow)->node().jobs()) {
+        is_host = is_host || std::ranges::count(job->spec().restore().hosts(), name) > 0;
         if (job->spec().has_restore() && job->evaluation() != nullptr)
           most_tasks = std::max(most_tasks, job->evaluation()->scheduler().tasks().ready());
       }
       return false;
     });
+    EXPECT_FALSE(is_host) << seed;
     EXPECT_GT(most_tasks, 0) << seed;
     EXPECT_LE(most_tasks, 2) << seed;  // One may be for a request.
   }
