@@ -107,11 +107,10 @@ main = do
 @pytest.mark.parametrize("items, count", [
     ("filter odd . map (* 3) $ [1 .. 2 * n]", "length [x | x <- {}, x /= i]"),
     ("take n . iterate (+ 1) $ (1 :: Integer)", "length [x | x <- {}, x /= i]"),
-    ("odds n", "length . filter (/= i) $ {}"),
-    ("odds (toInteger n)", "sum (map (signum . subtract i) ({}))")])
+    ("filter odd . enumFromTo 1 $ 2 * n", "length . filter (/= i) $ {}"),
+    ("filter odd . enumFromTo 1 $ 2 * toInteger n", "sum (map (signum . subtract i) ({}))")])
 def test_a_composed_list_that_a_loop_folds_is_not_kept(tmp_path, items, count):
     program = f"""
-odds n = filter odd [1 .. 2 * n]
 main = do
   n <- (\\text -> 6000000 + length text) <$> getContents
   mapM_ (\\i -> print ({count.format(items)})) [0, -1]

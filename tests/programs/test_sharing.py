@@ -184,3 +184,16 @@ table :: (Int -> Int) -> Int -> [Int]
 table g n = [length [x | x <- {items}, x /= i] | i <- [1 .. n]]
 main = getContents >>= print . table (\\k -> trace "work" k) . length
 """) == 1
+
+
+def test_a_helpers_search_is_made_once_for_a_loop(tmp_path):
+    """Made in each turn, it would take 10^12 steps."""
+    assert times_traced(tmp_path, Main="""
+import Debug.Trace
+divisors :: Int -> [Int]
+divisors n = filter (\\d -> n `mod` d == 0) [1 .. n]
+main = do
+  n <- (\\text -> 2000000 * length text) <$> getContents
+  print (length (divisors (n + 1)))
+  sum [length [d | d <- divisors n, d > i] | i <- [1 .. 100000]] `seq` traceIO "work"
+""") == 1
