@@ -42,6 +42,13 @@ PushedFiles gather_push(const std::filesystem::path& path, const std::vector<std
   });
   files.modules = to_program(std::move(package.modules));
   files.cabal.set_name(package.library.package);
+  files.cabal.set_version(package.library.version);
+  for (const syntax::CabalBound& bound : package.library.bounds) {
+    store::VersionBound& added = *files.cabal.add_bounds();
+    added.set_package(bound.package);
+    added.set_range(bound.range);
+    added.set_place(bound.place);
+  }
   for (const std::string& name : package.library.needs) files.cabal.add_needs(name);
   for (const std::string& name : package.library.reexports) files.cabal.add_reexports(name);
   for (const std::string& name : package.left_out) files.cabal.add_left_out(name);

@@ -83,18 +83,25 @@ class Reader {
 
   void read_packages() {
     out_.package = of_package("name", is_package_name);
-    const std::string version =
+    out_.version =
         of_package("version", [](const std::string& text) { return !parse_version(text).empty(); });
     for (const CabalItem* field : named(sections_.library, "build-depends")) {
-      for (const auto& [name, bounds] : dependencies_of(*field)) {
+      for (const auto& [name, bounds, range] : dependencies_of(*field)) {
         if (name == out_.package || std::ranges::count(sections_.inner_libraries, name) > 0)
           unsupported(field->position, "a library that needs another library of its own package");
+        const Position at = field->position;
+        if (bounds == Bounds::Unmet)
+          fail(at, "`build-depends` has {0} {1}, but the library follows {0}-{2}", name, range,
+               library_version(name));
+        if (bounds == Bounds::Unknown && range != "-any")
+          out_.bounds.push_back(
+              {name, range, fmt::format("{}:{}", at.file->base_name(), at.file->line_of(at.offset))});
         out_.needs.push_back(name);
         out_.lookup.packages[name] = library_version(name);
       }
     }
-    out_.lookup.packages[out_.package] = version;
-    out_.lookup.macros = cabal_macros(out_.package, version);
+    out_.lookup.packages[out_.package] = out_.version;
+    out_.lookup.macros = cabal_macros(out_.package, out_.version);
   }
 
   [[nodiscard]] fs::path inner_folder(const std::string& name, Position position) const {

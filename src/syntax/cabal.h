@@ -9,11 +9,20 @@
 
 namespace lazuli::syntax {
 
+// On a package that the library does not follow, and so for the store to check.
+struct CabalBound {
+  std::string package;
+  std::string range;
+  std::string place;  // The file's name, without its folder, and the line.
+};
+
 struct CabalLibrary {
   std::string package;
+  std::string version;
   std::vector<std::string> exposed;
   std::vector<std::string> hidden;
   std::vector<std::string> needs;  // The packages in `build-depends`.
+  std::vector<CabalBound> bounds;
   std::vector<std::string> reexports;
   Lookup lookup;
 };

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "syntax/characters.h"
 #include "syntax/packages.h"
 
@@ -29,11 +30,21 @@ class Formula {
       if (accept(":")) one_or_set([&] { return !word().empty(); });
       if (at_end() || accept(",")) continue;
       const std::string_view ours = library_version(dependency.package);
+      const std::string_view start = rest_;
       if (!is_in_range(parse_version(ours))) dependency.bounds = Bounds::Unmet;
+      dependency.range = start.substr(0, start.size() - rest_.size());
+      std::ranges::replace(dependency.range, '\n', ' ');
+      absl::RemoveExtraAsciiWhitespace(&dependency.range);
       if (ours.empty()) dependency.bounds = Bounds::Unknown;
       if (!at_end()) expect(",");
     }
     return all;
+  }
+
+  bool range(const Version& version) && {
+    const bool holds = is_in_range(version);
+    if (!at_end()) refuse();
+    return holds;
   }
 
  private:
@@ -145,5 +156,15 @@ bool condition_holds(const CabalItem& section, const std::function<bool(const st
 }
 
 std::vector<NeededPackage> dependencies_of(const CabalItem& field) { return Formula(field).dependencies(); }
+
+std::optional<bool> is_in_range(std::string_view version, const std::string& range) {
+  try {
+    const SourceFile nowhere = cabal_source("", "");
+    const CabalItem item{.position = {&nowhere}, .text = range};
+    return Formula(item).range(parse_version(version));
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
 
 }  // namespace lazuli::syntax

@@ -1,8 +1,9 @@
-// A Cabal file's conditions and bounds on versions, as for GHC 9.0.2 on Linux. Thread-safe. Both functions
-// throw Error, with the item's position.
+// A Cabal file's conditions and bounds on versions, as for GHC 9.0.2 on Linux. Thread-safe. Those that take
+// an item throw Error, with its position.
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,8 +20,12 @@ enum class Bounds : uint8_t { Met, Unknown, Unmet };
 struct NeededPackage {
   std::string package;
   Bounds bounds = Bounds::Met;
+  std::string range;  // On one line. Empty if it has none.
 };
 
 std::vector<NeededPackage> dependencies_of(const CabalItem& field);
+
+// Nothing if the range cannot be read.
+std::optional<bool> is_in_range(std::string_view version, const std::string& range);
 
 }  // namespace lazuli::syntax

@@ -82,6 +82,7 @@ REFUSED = {
     "a flag that a benchmark may turn": (f"{FLAGGED}benchmark b\n{NEEDS_NEW}", {}),
     "a flag that a pushed package's version may turn": (FLAGGED + "    build-depends: q >= 2\n", {}),
     "either of two flags": (FLAGGED + "  if flag(other) && flag(new)\n    build-depends: base > 9\nflag other\n", {}),
+    "another version of the library": (LIBRARY + "  build-depends: random < 1.2<\n", {}),
     "a generated module": ("library\n  exposed-modules: @<\n", {"@.y": ""}),
     "a filter": (LIBRARY + "  ghc-options: -F -pgmF tool<\n", {}),
     "a plugin": (LIBRARY + "  ghc-options: -fplugin=Tool<\n", {}),

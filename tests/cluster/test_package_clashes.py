@@ -11,9 +11,10 @@ def module_text(module, value):
 
 @pytest.fixture
 def package(program):
-    def write(name, hidden=(), needs="base", fields="", **modules):
+    def write(name, hidden=(), needs="base", fields="", version="1", **modules):
         exposed = " ".join(module for module in modules if module not in hidden)
-        folder = program(f"cabal-version: 2.2\nname: {name}\nversion: 1\nlibrary\n  exposed-modules: {exposed}\n"
+        folder = program(f"cabal-version: 2.2\nname: {name}\nversion: {version}\n"
+                         f"library\n  exposed-modules: {exposed}\n"
                          f"  other-modules: {' '.join(hidden)}\n  build-depends: base, {needs}\n  {fields}\n",
                          f"{name}/{name}.cabal").parent
         for earlier in folder.glob("*.hs"):
@@ -205,3 +206,65 @@ def test_the_library_does_not_stand_in_for_another_package(cluster, package, pro
         return program("module Die where\nimport Data.List\nimport System.Random\n", "dice/Die.hs").parent
     assert "could be of own-random" in cluster.fails(1, "push", dice("own-random"))
     cluster.ok("push", dice("random, unused"))
+
+
+def test_a_push_is_refused_if_a_pushed_package_is_out_of_its_bounds(cluster, push, package, printing):
+    push("bolts", version="2.0", Bolt=2)
+    for bound in ("<2", "==2", "^>=1.9", ">=1 && <2 || >2.0", "=={1.0, 2.1}", ">=1, bolts <2"):
+        for value in ("Bolt", 0):
+            message = cluster.fails(1, "push", package("gates", needs=f"bolts {bound}", Gate=value))
+            assert "gates.cabal:7: " in message and "bolts-2.0" in message
+    for bound in (">2", "==2.*", "^>=2.0", "(<1 ||\n    >=2) && <3", "-any"):
+        push("gates", needs=f"bolts {bound}", Gate="Bolt")
+    assert cluster.ok("eval", printing("Gate")) == "[2]\n"
+
+
+def test_or_out_of_those_of_a_package_that_it_needs(cluster, push, package):
+    push("grain", Grain=1)
+    push("flour", needs="grain <2", Flour=0)
+    push("grain", version="2", Grain=77)
+    assert "flour.cabal:7: " in cluster.fails(1, "push", package("bread", needs="flour, grain", Bread="Grain"))
+
+
+def test_an_import_follows_its_dependency_only_within_its_bounds(cluster, push, printing):
+    push("clocks", ["Tick"], Clock="Tick", Tick=1)
+    push("towers", needs="clocks <2", Tower="Clock")
+    push("clocks", ["Tick"], version="1.1", Clock="Tick", Tick=2)
+    assert cluster.ok("eval", printing("Tower")) == "[2]\n"
+    push("clocks", ["Tick"], version="2", Clock="Tick", Tick=77)
+    assert "towers.cabal:7: `build-depends` has clocks <2" in cluster.fails(1, "eval", printing("Tower"))
+    assert cluster.ok("eval", "--pin=Tower=1", printing("Tower")) == "[1]\n"
+    assert cluster.ok("eval", "--pin=Clock=3", printing("Tower")) == "[77]\n"
+    push("towers", needs="clocks <3", Tower="Clock")
+    assert cluster.ok("eval", printing("Tower")) == "[77]\n"
+
+
+def test_a_bound_is_not_met_by_a_module_with_no_version(cluster, push, package, program):
+    cluster.ok("push", program(module_text("Wick", 77), "plain/Wick.hs").parent)
+    assert "candles.cabal:7: " in cluster.fails(1, "push", package("candles", needs="wicks <2", Candle="Wick"))
+    push("candles", needs="wicks", Candle="Wick")
+
+
+def test_nor_by_one_file_of_the_next_version(cluster, push, package):
+    push("cups", Cup=1, Saucer=77)
+    cluster.ok("push", package("cups", version="2", Cup=2, Saucer=2) / "Cup.hs")
+    assert "Saucer=1 was pushed with cups-1" in (
+        cluster.fails(1, "push", package("trays", needs="cups >=2", Tray="Saucer")))
+
+
+def test_the_librarys_version_is_not_given_for_a_pushed_package_of_its_name(cluster, push, package):
+    push("parallel", version="9", Parallels=77)
+    assert "means the library's version" in cluster.fails(1, "push", package("bars", needs="parallel", Bar="Parallels"))
+    push("bars", needs="parallel", Bar=0)
+
+
+def test_a_module_is_stale_if_its_folder_drops_it_as_it_gains_a_cabal_file(cluster, push, package, printing, program):
+    program(module_text("Mast", 1), "plain/Mast.hs")
+    oar = program(module_text("Oar", 77), "plain/Oar.hs")
+    cluster.ok("push", oar.parent)
+    assert "drops it, but still needs it" in cluster.fails(1, "push", package("yachts", Mast="Oar"))
+    push("yachts", Mast=2)
+    assert "Oar=1 is stale" in cluster.fails(1, "eval", printing("Mast", "Oar"))
+    assert cluster.ok("eval", "--pin=Oar=1", printing("Mast", "Oar")) == "[2,77]\n"
+    cluster.ok("push", oar)
+    assert cluster.ok("eval", printing("Mast", "Oar")) == "[2,77]\n"

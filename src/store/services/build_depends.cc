@@ -4,7 +4,9 @@
 
 #include "store/library_names.h"
 #include "store/services/package_identity.h"
+#include "store/services/version_bounds.h"
 #include "store/store_error.h"
+#include "syntax/packages.h"
 
 namespace lazuli::store {
 namespace {
@@ -29,6 +31,21 @@ void refuse_loss_of_hidden_imports(ModuleRecords& records, const Source& file) {
   }
 }
 
+// The push itself would make such a module stale: see PackageRules::withdrawn_since.
+void refuse_dropped_import(const Push& push, const ModuleRecord& taken) {
+  if (!package_name(taken).empty() ||
+      std::ranges::count(push.cabal().left_out(), taken.source().module()) > 0)
+    return;
+  const auto shared =
+      std::ranges::find_first_of(push.sources(), taken.package_modules(), {}, &Source::module);
+  if (shared == push.sources().end()) return;
+  reject(
+      "{0} came with {1}, so the package {2} drops it, but still needs it: add it to the package, or first "
+      "push {3} "
+      "without {1}",
+      describe(taken.source()), shared->module(), push.cabal().name(), taken.source().module());
+}
+
 class Dependencies {
  public:
   Dependencies(ModuleRecords& records, const std::string& user, const CabalFile& cabal)
@@ -49,7 +66,10 @@ class Dependencies {
       if (other != cabal_.name() || !package.empty())
         reject("{0} is not of the package {1}, which exposes it: push {1} again", start, other);
     }
-    if (package.empty()) return refuse_unknown_rivals(start, taken, visible);
+    if (package.empty()) {
+      refuse_unknown_rivals(start, taken, visible);
+      return refuse_unknown_version(taken, visible);
+    }
     if (!visible.contains(package))
       reject(
           "{} is of the package {}, which is not in `build-depends`: add it, or push the package that is "
@@ -61,6 +81,34 @@ class Dependencies {
         meant != owner)
       reject("{0} is of {1}'s package {2}, but here {2} means {3}'s: rename one", start, owner, package,
              meant);
+    const std::string& version = taken.cabal().version();
+    if (const std::optional<std::string> bound = unmet_bound(cabal_, package, version)) {
+      reject("{}, but {} was pushed with {}: push a version of {} that fits, or mend `build-depends`", *bound,
+             describe(taken.source()), version.empty() ? "no record of its version" : package + "-" + version,
+             package);
+    }
+  }
+
+  // Cabal's plan has one version of each package, which meets the bounds of all the others, whatever they
+  // import. Call it after checking the imports, which say whose packages are meant.
+  void check_plan() {
+    std::map<std::string, std::string> versions{{seal_of(user_, cabal_.name()), cabal_.version()}};
+    std::vector<std::pair<std::string, CabalFile>> unchecked{{user_, cabal_}};
+    while (!unchecked.empty()) {
+      const auto [owner, cabal] = std::move(unchecked.back());
+      unchecked.pop_back();
+      for (const std::string& package : cabal.needs()) {
+        const std::optional<ModuleRecord> seal = seal_for(owner, package);
+        if (!seal) continue;
+        const auto [entry, is_new] = versions.emplace(seal->version().module(), seal->cabal().version());
+        if (is_new) unchecked.emplace_back(seal->version().owner(), seal->cabal());
+        if (const std::optional<std::string> bound = unmet_bound(cabal, package, entry->second)) {
+          reject(
+              "{0}, but its newest push is {1}-{2}: push a version of {1} that fits, or mend `build-depends`",
+              *bound, package, entry->second);
+        }
+      }
+    }
   }
 
   // No package that has a seal exposes such a name.
@@ -77,6 +125,31 @@ class Dependencies {
   }
 
  private:
+  // The seal of what the name means in a package of this owner, unless that is in doubt.
+  std::optional<ModuleRecord> seal_for(const std::string& owner, const std::string& package) {
+    if (!syntax::library_version(package).empty()) return std::nullopt;
+    if (std::optional<ModuleRecord> own = records_.newest(seal_of(owner, package))) return own;
+    if (owner == user_ && owners_.contains(package))
+      return records_.newest(seal_of(owners_.at(package), package));
+    std::vector<ModuleRecord> seals = records_.newest_ending_with(seal_of("", package));
+    if (seals.size() != 1) return std::nullopt;
+    return std::move(seals[0]);
+  }
+
+  // A module of no known package may stand for any that is needed, and that has no seal.
+  void refuse_unknown_version(const ModuleRecord& taken, const std::set<std::string>& visible) {
+    for (const VersionBound& bound : cabal_.bounds()) {
+      const std::string& package = bound.package();
+      if (!visible.contains(package) || is_home_package(package) ||
+          !records_.newest_ending_with(seal_of("", package)).empty())
+        continue;
+      reject(
+          "{0}, but {1}, which could be of {2}, was pushed with no record of its version: push {2} with its "
+          "Cabal file, or remove the bound",
+          describe(bound), describe(taken.source()), package);
+    }
+  }
+
   // Those that an import of the module may mean.
   std::set<std::string> packages_for(const std::string& module) {
     if (std::ranges::count(cabal_.left_out(), module) > 0) return {cabal_.name()};
@@ -134,6 +207,9 @@ void check_imports_of_push(ModuleRecords& records, const Compiler& compiler, con
         dependencies.check(source, records.load(name, taken.mapped()));
     }
   }
+  dependencies.check_plan();
+  for (int i = push.sources_size(); i < program.sources_size(); ++i)
+    refuse_dropped_import(push, records.load(program.sources(i).module(), program.sources(i).version()));
 }
 
 }  // namespace lazuli::store

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "store/services/package_identity.h"
+#include "store/services/version_bounds.h"
 #include "store/store_error.h"
 
 namespace lazuli::store {
@@ -76,6 +77,7 @@ void PackageRules::keep_packages_whole(const Program& program, int own_sources, 
       if (!files.contains(name)) check_library_name(importer, name, pushed.contains(name), demands);
     }
     check_versions(importer, pushed, demands);
+    check_bounds(importer, pushed, demands);
   }
 }
 
@@ -140,6 +142,35 @@ void PackageRules::check_versions(const ModuleRecord& importer, const Sources& p
   }
 }
 
+// The push was checked against the versions that it records, direct or not. Copies of those are as good, and
+// a push that a pin names is the user's choice.
+void PackageRules::check_bounds(const ModuleRecord& importer, const Sources& pushed,
+                                const PinDemands& demands) {
+  if (importer.cabal().needs().empty()) return;
+  for (const ModuleVersion& recorded : importer.imports().versions()) {
+    const std::string& name = recorded.module();
+    if (!pushed.contains(name) || pushed.at(name)->version() == recorded.version() ||
+        !within_bounds_.emplace(importer.package(), name).second)
+      continue;
+    const ModuleRecord taken = records_.load(name, pushed.at(name)->version());
+    const CabalFile& cabal = taken.cabal();
+    const std::optional<std::string> bound = unmet_bound(importer.cabal(), cabal.name(), cabal.version());
+    if (!bound || taken.source().text() == records_.load(name, recorded.version()).source().text()) continue;
+    const auto is_pinned = [&](const std::string& sibling) {
+      const auto demand = demands.find(sibling);
+      return demand != demands.end() && demand->second.is_named &&
+             demand->second.source.version() == taken.source().version();
+    };
+    if (std::ranges::any_of(taken.package_modules(), is_pinned)) continue;
+    const std::string& owner = importer.version().owner();
+    if (taken.version().owner() != owner && records_.newest(seal_of(owner, cabal.name()))) continue;
+    reject(
+        "{0}, but {1} would get {2}, of {3}-{4}: add --pin {1}, or push versions of {3} and {5} that agree",
+        *bound, describe(importer.source()), describe(taken.source()), cabal.name(), cabal.version(),
+        importer.cabal().name());
+  }
+}
+
 // Once a package hides or drops a module, the newest version of that name no longer follows the package.
 void PackageRules::refuse_stale(const Program& program, int own_sources, const PinDemands& demands) {
   std::map<std::string, uint64_t> unchecked;
@@ -173,10 +204,12 @@ void PackageRules::refuse_stale(const Program& program, int own_sources, const P
 }
 
 // A push under another name, or under none, counts only if it shares a module and hides this one. The package
-// may then have been renamed, or have gained its Cabal file.
+// may then have been renamed. A package with no name is taken to have gained that of any later push with
+// which it shares a module.
 std::map<std::string, std::string> PackageRules::withdrawn_since(const ModuleRecord& module) {
   const std::string package = package_name(module);
   std::map<std::string, std::string> withdrawn;
+  std::set<std::string> gained_names;
   const auto compare_with = [&](const ModuleRecord& later) {
     for (const std::string& name : later.package_modules()) {
       const size_t colon = name.find(':');
@@ -184,11 +217,15 @@ std::map<std::string, std::string> PackageRules::withdrawn_since(const ModuleRec
       withdrawn.emplace(name.substr(colon + 1), fmt::format("its package has since hidden it, as {}={}", name,
                                                             later.version().version()));
     }
-    if (package.empty() || package_name(later) != package) return;
+    const std::string heir = package_name(later);
+    if (heir.empty() || (!package.empty() && heir != package)) return;
+    if (package.empty()) gained_names.insert(heir);
     const std::set<std::string> kept = siblings_of(later);
     for (const std::string& name : module.package_modules()) {
-      if (!kept.contains(name) && name.find(':') == std::string::npos)
-        withdrawn.emplace(name, fmt::format("a later push of the package {} does not expose it", package));
+      if (kept.contains(name) || name.find(':') != std::string::npos) continue;
+      withdrawn.emplace(name,
+                        fmt::format("a later push of the package {}{} does not expose it", heir,
+                                    package.empty() ? ", which took over a module that it came with," : ""));
     }
   };
   std::set<std::pair<std::string, uint64_t>> seen;
@@ -205,6 +242,8 @@ std::map<std::string, std::string> PackageRules::withdrawn_since(const ModuleRec
   for (const std::string& name : module.package_modules()) compare_above(name, module.version().version());
   // Every seal is later than a record from before there were any.
   if (!module.has_cabal() && !package.empty()) compare_above(seal_of(module.version().owner(), package), 0);
+  for (const std::string& name : std::set(gained_names))
+    compare_above(seal_of(module.version().owner(), name), 0);
   return withdrawn;
 }
 

@@ -2,11 +2,12 @@
 // version. One thread, straight after catching up. All throw StoreError.
 //
 // A pushed module means the package that the import came from when it was pushed, which build_depends.h
-// checks. And every importer means a package that still exposes the module.
+// checks, at a version within its bounds. And every importer means a package that still exposes the module.
 #pragma once
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "store/services/module_records.h"
@@ -37,11 +38,14 @@ class PackageRules {
   void keep_packages_whole(const Program& program, int own_sources, const PinDemands& demands);
   void check_file(const ModuleRecord& importer, const Source& file);
   void check_versions(const ModuleRecord& importer, const Sources& pushed, const PinDemands& demands);
+  void check_bounds(const ModuleRecord& importer, const Sources& pushed, const PinDemands& demands);
   void refuse_stale(const Program& program, int own_sources, const PinDemands& demands);
   // Those of its package that later pushes no longer expose, each with what became of it.
   std::map<std::string, std::string> withdrawn_since(const ModuleRecord& module);
 
   ModuleRecords& records_;
+  // The imports whose bounds have been checked, after the hash of the importer's push.
+  std::set<std::pair<std::string, std::string>> within_bounds_;
 };
 
 }  // namespace lazuli::store

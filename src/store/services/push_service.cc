@@ -6,6 +6,7 @@
 #include "store/library_names.h"
 #include "store/services/build_depends.h"
 #include "store/services/user_records.h"
+#include "store/services/version_bounds.h"
 
 namespace lazuli::store {
 namespace {
@@ -65,8 +66,9 @@ ModuleVersions imports_of(const Source& source, const Program& program) {
 // For the push's own sources, with which the program begins, and then for its seal. `common` has what their
 // versions share.
 std::vector<ModuleRecord> records_of(Program program, const Push& push, const ModuleVersion& common) {
-  std::string contents =
-      bytes_of(Hash::of(common.owner())) + bytes_of(Hash::of(push.cabal().SerializeAsString()));
+  CabalFile meaning = push.cabal();
+  for (VersionBound& bound : *meaning.mutable_bounds()) bound.clear_place();
+  std::string contents = bytes_of(Hash::of(common.owner())) + bytes_of(Hash::of(meaning.SerializeAsString()));
   for (const Source& source : program.sources())
     contents += bytes_of(Hash::of(source.text())) + bytes_of(question_of(source.module(), source.version()));
   for (int i = 0; i < push.sources_size(); ++i) program.mutable_sources(i)->set_version(common.version());
@@ -143,6 +145,7 @@ Task<Program> PushService::check(const Asker& asker, const Push& request) {
   check_limits(program);
   if (request.cabal().ByteSizeLong() * names.size() > kMaxSourceBytes)
     refuse("the Cabal file's lists are too long");
+  require_readable_bounds(request.cabal());
   if (request.version() == 0) {
     co_await modules_.catch_up();
     co_await modules_.resolve(prepare);

@@ -134,6 +134,17 @@ TEST_F(NamedPackages, AnOldRecordHasTheNameInItsHiddenModules) {
   EXPECT_THAT(importing("A"), HasSubstr("is stale"));
 }
 
+TEST_F(NamedPackages, AnOldModuleIsStaleOnceANamedPushHasItsSiblingWithoutIt) {
+  plant_push({"Kept", "Dropped"}, 1);
+  plant_push({"Other", "Unrelated"}, 1);
+  push("p", {"Kept"});
+  EXPECT_THAT(importing("Dropped"), HasSubstr("is stale"));
+  EXPECT_EQ(importing("Dropped", {{"Dropped", 1}}), "0");
+  EXPECT_EQ(importing("Other"), "0");
+  push("q", {"Dropped"});
+  EXPECT_EQ(importing("Dropped"), "0");
+}
+
 TEST_F(NamedPackages, APushDoesNotGuessWhichOfTwoOldPackagesItNeeds) {
   plant_push({"Globe", "Datum"}, 1);
   push("charts", {"Chart"}, "Datum");
