@@ -268,3 +268,41 @@ def test_a_module_is_stale_if_its_folder_drops_it_as_it_gains_a_cabal_file(clust
     assert cluster.ok("eval", "--pin=Oar=1", printing("Mast", "Oar")) == "[2,77]\n"
     cluster.ok("push", oar)
     assert cluster.ok("eval", printing("Mast", "Oar")) == "[2,77]\n"
+
+
+def test_a_file_gets_no_stranger_for_a_module_of_its_own_package(cluster, push, package, program):
+    cluster.ok("push", program(module_text("Hinge", 77), "alone/Hinge.hs"))
+    doors = package("doors", Door="Hinge", Knob=0, Hinge=1)
+    for user in ("operator", "bob"):
+        assert "not this package's own Hinge" in cluster.fails(1, "push", "--user", user, doors / "Door.hs")
+    cluster.ok("push", "--user=bob", doors / "Knob.hs")
+    assert "push doors again" in cluster.fails(1, "push", package("halls", needs="doors", Hall="Hinge"))
+    push("nets", Knot=77)
+    assert "not this package's own Knot" in (
+        cluster.fails(1, "push", "--user=bob", package("nets", Net="Knot", Knot=1) / "Net.hs"))
+
+
+def test_nor_the_librarys_module(cluster, package, program):
+    woods = package("woods", fields="exposed-modules: Data.Tree", Wood=0, Leaf=0)
+    program("module Data.Tree where\n", "woods/Data/Tree.hs")
+    wood = program("module Wood where\nimport Data.Tree\n", "woods/Wood.hs")
+    assert "its package's own Data.Tree" in cluster.fails(1, "push", wood)
+    cluster.ok("push", woods / "Leaf.hs")
+    parks = package("parks", needs="woods", Park=0)
+    program("module Park where\nimport Data.Tree\n", "parks/Park.hs")
+    assert "could be of woods" in cluster.fails(1, "push", parks)
+
+
+def test_a_file_is_stale_once_its_renamed_package_hides_it(cluster, push, package, printing):
+    push("carts", Cart="Axle", Axle=1)
+    cluster.ok("push", package("carts", Cart="Axle", Axle=77) / "Axle.hs")
+    push("wagons", ["Axle"], Cart="Axle", Axle=2)
+    assert "stale" in cluster.fails(1, "eval", printing("Axle"))
+
+
+def test_a_file_cannot_expose_what_its_package_hid_or_dropped(cluster, push, package):
+    push("bells", Bell=0, Chime=77)
+    push("bells", ["Clapper"], Bell="Clapper", Clapper=77)
+    for name, file in [("Clapper", "Clapper.hs"), ("Clapper", "Bell.hs"), ("Chime", "Bell.hs")]:
+        assert f"now exposes {name}" in cluster.fails(1, "push", package("bells", Bell=0, **{name: 2}) / file)
+    cluster.ok("push", push("bells", Bell="Clapper", Clapper=2) / "Clapper.hs")

@@ -31,6 +31,24 @@ void refuse_loss_of_hidden_imports(ModuleRecords& records, const Source& file) {
   }
 }
 
+// A file's seal speaks for its whole package, but brings none of the other modules up to date.
+void refuse_exposing_by_file(ModuleRecords& records, const std::string& user, const Push& push) {
+  const std::string& package = push.cabal().name();
+  const std::optional<ModuleRecord> seal = records.newest(seal_of(user, package));
+  const std::set<std::string> before = siblings_of(seal.value_or(ModuleRecord()));
+  const auto check = [&](const std::string& name, const std::string& earlier_name) {
+    if (before.contains(name) || name.find(':') != std::string::npos) return;
+    const std::optional<ModuleRecord> earlier = records.newest(earlier_name);
+    if (earlier && is_of_package(*earlier, user, package))
+      reject("the package {} now exposes {}, which it had hidden or dropped: push its folder", package, name);
+  };
+  for (const Source& source : push.sources()) check(source.module(), package + ":" + source.module());
+  for (const std::string& name : push.cabal().left_out()) {
+    check(name, fmt::format("{}:{}", package, name));
+    if (seal) check(name, name);
+  }
+}
+
 // The push itself would make such a module stale: see PackageRules::withdrawn_since.
 void refuse_dropped_import(const Push& push, const ModuleRecord& taken) {
   if (!package_name(taken).empty() ||
@@ -59,13 +77,14 @@ class Dependencies {
     const std::string start = fmt::format("{} imports {}, whose newest version, {},", importer.file_name(),
                                           name, taken.version().version());
     for (const std::string& other : visible) {
-      const std::optional<ModuleRecord> seal = records_.newest(seal_of(owner, other));
-      if (other == package || !seal || !siblings_of(*seal).contains(name)) continue;
+      if (other == package || !may_expose(other, name)) continue;
       if (visible.contains(package))
         reject("{} is of {}, but {} exposes it too: depend on only one", start, package, other);
       if (other != cabal_.name() || !package.empty())
         reject("{0} is not of the package {1}, which exposes it: push {1} again", start, other);
     }
+    if (is_left_out(name) && !stands_for_own(taken, importer))
+      reject("{0} is not this package's own {1}: push that first, or the package's folder", start, name);
     if (package.empty()) {
       refuse_unknown_rivals(start, taken, visible);
       return refuse_unknown_version(taken, visible);
@@ -111,12 +130,15 @@ class Dependencies {
     }
   }
 
-  // No package that has a seal exposes such a name.
+  // A package may list such a name, though it cannot push it.
   void check_library_import(const Source& importer, const std::string& name) {
+    if (is_left_out(name))
+      reject("{} imports its package's own {}, which is a module of the library: rename or hide it",
+             importer.file_name(), name);
     const std::string_view home = home_package(name);
     if (home.empty() || std::ranges::count(cabal_.needs(), home) > 0) return;
-    for (const std::string& package : cabal_.needs()) {
-      if (is_home_package(package) || !records_.newest_ending_with(seal_of("", package)).empty()) continue;
+    for (const std::string& package : packages_for(name)) {
+      if (is_home_package(package) || (has_seal(package) && !may_expose(package, name))) continue;
       reject(
           "{0} imports {1}, which could be of {2}, but would be the library's: if that is meant, add {3} to "
           "`build-depends`",
@@ -125,6 +147,27 @@ class Dependencies {
   }
 
  private:
+  [[nodiscard]] bool is_left_out(const std::string& module) const {
+    return std::ranges::count(cabal_.left_out(), module) > 0;
+  }
+  bool has_seal(const std::string& package) {
+    return !records_.newest_ending_with(seal_of("", package)).empty();
+  }
+
+  bool may_expose(const std::string& package, const std::string& module) {
+    const auto exposes = [&](const ModuleRecord& seal) { return siblings_of(seal).contains(module); };
+    if (const std::optional<ModuleRecord> own = records_.newest(seal_of(user_, package)))
+      return exposes(*own);
+    return std::ranges::any_of(records_.newest_ending_with(seal_of("", package)), exposes);
+  }
+
+  // For a module that the importer's package lists: it came with the importer, or the package has pushed it.
+  bool stands_for_own(const ModuleRecord& taken, const Source& importer) {
+    if (is_of_package(taken, user_, cabal_.name()) || siblings_of(taken).contains(importer.module()))
+      return taken.version().owner() == user_;
+    return last_version_in(records_, user_, cabal_.name(), taken.source().module()).has_value();
+  }
+
   // The seal of what the name means in a package of this owner, unless that is in doubt.
   std::optional<ModuleRecord> seal_for(const std::string& owner, const std::string& package) {
     if (!syntax::library_version(package).empty()) return std::nullopt;
@@ -140,9 +183,7 @@ class Dependencies {
   void refuse_unknown_version(const ModuleRecord& taken, const std::set<std::string>& visible) {
     for (const VersionBound& bound : cabal_.bounds()) {
       const std::string& package = bound.package();
-      if (!visible.contains(package) || is_home_package(package) ||
-          !records_.newest_ending_with(seal_of("", package)).empty())
-        continue;
+      if (!visible.contains(package) || is_home_package(package) || has_seal(package)) continue;
       reject(
           "{0}, but {1}, which could be of {2}, was pushed with no record of its version: push {2} with its "
           "Cabal file, or remove the bound",
@@ -152,7 +193,7 @@ class Dependencies {
 
   // Those that an import of the module may mean.
   std::set<std::string> packages_for(const std::string& module) {
-    if (std::ranges::count(cabal_.left_out(), module) > 0) return {cabal_.name()};
+    if (is_left_out(module)) return {cabal_.name()};
     std::set<std::string> visible;
     std::vector<std::string> names(cabal_.needs().begin(), cabal_.needs().end());
     for (size_t i = 0; i < names.size(); ++i) {
@@ -196,6 +237,7 @@ void check_imports_of_push(ModuleRecords& records, const Compiler& compiler, con
       refuse_loss_of_hidden_imports(records, push.sources(0));
     return;
   }
+  if (!push.is_whole_package()) refuse_exposing_by_file(records, user, push);
   std::map<std::string, uint64_t> unchecked;
   for (int i = push.sources_size(); i < program.sources_size(); ++i)
     unchecked[program.sources(i).module()] = program.sources(i).version();

@@ -1,7 +1,5 @@
 #include "store/services/package_identity.h"
 
-#include "store/services/module_records.h"
-
 namespace lazuli::store {
 
 std::string package_name(const ModuleRecord& module) {
@@ -10,6 +8,15 @@ std::string package_name(const ModuleRecord& module) {
     if (const size_t colon = name.find(':'); colon != std::string::npos) return name.substr(0, colon);
   }
   return {};
+}
+
+std::optional<uint64_t> last_version_in(ModuleRecords& records, const std::string& owner,
+                                        const std::string& package, const std::string& module) {
+  for (const Record& summary : records.written_versions(module)) {
+    if (records.last_of_package(summary) && is_of_package(records.load(summary), owner, package))
+      return summary.rank();
+  }
+  return std::nullopt;
 }
 
 std::set<std::string> siblings_of(const ModuleRecord& module) {

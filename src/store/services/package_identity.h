@@ -1,4 +1,5 @@
-// What a version's record says of the package that it came with. Thread-safe.
+// What a version's record says of the package that it came with. Thread-safe, but for the use of
+// ModuleRecords.
 //
 // A push has a package's name if it had a Cabal file. Records from before version 4 of the database do not
 // say whether it had. They give the name only as a part of a hidden module's.
@@ -8,7 +9,7 @@
 #include <set>
 #include <string>
 
-#include "store/records.pb.h"
+#include "store/services/module_records.h"
 
 namespace lazuli::store {
 
@@ -17,6 +18,13 @@ std::string package_name(const ModuleRecord& module);
 inline bool is_package_known(const ModuleRecord& module) {
   return module.has_cabal() || !package_name(module).empty();
 }
+
+inline bool is_of_package(const ModuleRecord& module, const std::string& owner, const std::string& package) {
+  return module.version().owner() == owner && package_name(module) == package;
+}
+// The module's newest version among those that the package pushed.
+std::optional<uint64_t> last_version_in(ModuleRecords& records, const std::string& owner,
+                                        const std::string& package, const std::string& module);
 
 // All that its package had then, exposed or hidden. None for a module of no package.
 std::set<std::string> siblings_of(const ModuleRecord& module);

@@ -240,6 +240,14 @@ std::map<std::string, std::string> PackageRules::withdrawn_since(const ModuleRec
     }
   };
   for (const std::string& name : module.package_modules()) compare_above(name, module.version().version());
+  // A file also shares those that it left out, though its number says nothing of theirs.
+  const auto& left_out = module.cabal().left_out();
+  if (!left_out.empty() && !records_.newest_ending_with(":" + module.source().module()).empty()) {
+    for (const std::string& name : left_out) {
+      if (const auto version = last_version_in(records_, module.version().owner(), package, name))
+        compare_above(name, *version);
+    }
+  }
   // Every seal is later than a record from before there were any.
   if (!module.has_cabal() && !package.empty()) compare_above(seal_of(module.version().owner(), package), 0);
   for (const std::string& name : std::set(gained_names))
