@@ -389,6 +389,22 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [A job waited for a snapshot that could never be read, and the wait counted against its limit](bug-waits-for-lost-snapshots.md)
 - [Jobs failed for memory beside a free disk](bug-what-could-not-spill.md)
 - [Wrong counts and a wrong order of jobs](bug-wrong-figures-of-jobs.md)
+- [A backup of an abandoned history overwrote acknowledged data](bug-abandoned-histories.md)
+- [Deleted jobs showed until the nodes had given their copies back](bug-answers-before-the-nodes.md)
+- [Boxed arrays were not spilled as a snapshot loaded](bug-arrays-in-an-overflow.md)
+- [`push FILE` forgot the file's package](bug-files-of-packages.md)
+- [`push DIR` guessed at flags that Cabal could set either way](bug-flags-either-way.md)
+- [A restore misjudged its hosts' disks and speed](bug-hosts-misjudged.md)
+- [The library's module stood in for a package's](bug-library-for-a-package.md)
+- [A mention was given a placeholder that had lost its hold](bug-mention-of-a-let-go-placeholder.md)
+- [`resume --id` named another job, and a second run had no snapshots](bug-repeated-resume.md)
+- [A job that had spilled outgrew its machine](bug-room-after-a-spill.md)
+- [A process was known by 64 random bits](bug-short-incarnations.md)
+- [One death or broken link could cost a job both of its snapshots](bug-snapshots-not-closed.md)
+- [A file of a package let stale modules through](bug-stale-through-files.md)
+- [`push FILE` took a stranger for a module of its own package](bug-strangers-for-siblings.md)
+- [Bounds on versions were not checked](bug-unchecked-bounds.md)
+- [A worker that the system refused addresses failed its job](bug-worker-refused-addresses.md)
 
 ## Targets
 

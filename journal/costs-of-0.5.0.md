@@ -28,4 +28,12 @@ The same was done later with cd8af6dc, for three of the searches:
 
 So `chartparse` takes twice as long. The likely cause is 7c99c14a, which keeps an expensive cell of a shared table from finishing twice.
 
+And with 50b750d0:
+
+| Program | Seconds of each run, cd8af6dc | 50b750d0 |
+| --- | --- | --- |
+| `kalah` | 3.54, 4.31, 2.31 | 2.55, 2.42, 2.47 |
+| `ones` | 3.33, 3.20, 3.30 | 3.43, 3.24, 3.47 |
+| `visited`, on tables | 1.39, 1.50, 1.40 | 1.36, 1.35, 1.40 |
+
 These jobs are short, fit in memory and meet no fault. One node, snapshots, spilling and the store were not timed.
