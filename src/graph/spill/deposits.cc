@@ -179,6 +179,7 @@ void Deposits::step() {
   if (put_off_.empty()) return;
   if (tables_.drop_unneeded) std::exchange(tables_.drop_unneeded, nullptr)();
   tables_.heap.collect(true);
+  bales_.close_gaps(tables_.heap.limit_bytes());
   for (const Put& put : std::exchange(put_off_, {})) {
     const uint64_t refusals = cellar_.disk().refusals();
     if (try_keep(put.from, put.serial, put.bytes)) continue;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <mutex>
+#include <ranges>
 #include <utility>
 
 #include "base/word_packing.h"
@@ -25,6 +26,7 @@ static_assert(Header::make(Kind::Cell, 0).bits < kOneCopy);
 
 constexpr size_t kLeastWords = 12;     // Fewer are not worth an entry.
 constexpr size_t kTrailingWords = 64;  // Fewer go along even once their bale is full.
+constexpr size_t kMostWeighedWords = 512;
 constexpr size_t kLimitPerObject = 8;
 constexpr size_t kLimitPerLoss = 32;
 
@@ -54,8 +56,6 @@ bool is_lazy(Value value) {
 uint64_t inner(size_t field_offset, size_t offset) {
   return bale::kInner + (offset - field_offset) * kWordBytes;
 }
-
-uint64_t trail_to(uint64_t number, size_t offset) { return 2 * Spot::at(number, offset).bits + 1; }
 
 Spot spot_in(uint64_t trail) {
   if (trail % 2 != 0) return {trail / 2};
@@ -109,6 +109,7 @@ void Baler::keep(Value object) {
 void Baler::run(const BalingPlan& plan, bool (*may_leave)(Header, size_t)) noexcept {
   plan_ = plan;
   plan_.bale_bytes = std::min(plan.bale_bytes, most_words_ * kWordBytes);
+  bales_.cellar().let_overdraw(plan.may_overdraw);
   first_number_ = number_ = bales_.add();
   for_each_mark([&](Value held) { *held.object() |= kStays; });
   for_each_mark([&](Value held) {
@@ -118,22 +119,30 @@ void Baler::run(const BalingPlan& plan, bool (*may_leave)(Header, size_t)) noexc
         keep(held.pointer(field));
     }
   });
-  const auto settle_all = [&] {
-    while (!unsettled_.empty()) {
-      const auto [fields, is_small] = unsettled_.back();
-      fields.size() == 1 ? unsettled_.pop_back()
-                         : static_cast<void>(unsettled_.back().first = fields.subspan(1));
-      settle(fields.front(), is_small);
-    }
-  };
   for_each_mark([&](Value held) {
     settle_fields(held, false);
     settle_all();
   });
-  for (; words_ > 0; settle_all()) close();
+  for (; words_ + parcels_.words() > 0; settle_all()) words_ > 0 ? close_parcel() : close();
   for_each_mark([&](Value held) { *held.object() &= ~(kStays | kCopies); });
+  bales_.cellar().let_overdraw(false);
   bales_.counters().baled_bytes += moved_bytes_;
   if (moved_bytes_ > 0) heap_.collect(true);
+}
+
+void Baler::settle_all() {
+  while (!leads_.empty() || !unsettled_.empty()) {
+    if (!leads_.empty()) {
+      Value lead = leads_.back();
+      leads_.pop_back();
+      if (weighs(lead, kLeastWords)) settle(lead, false);
+      continue;
+    }
+    const auto [fields, is_small] = unsettled_.back();
+    fields.size() == 1 ? unsettled_.pop_back()
+                       : static_cast<void>(unsettled_.back().first = fields.subspan(1));
+    settle(fields.front(), is_small);
+  }
 }
 
 void Baler::settle_fields(Value holder, bool is_small) {
@@ -158,15 +167,16 @@ void Baler::settle(Value& field, bool is_small) {
     } else if (!has_stopped_ && is_long_array(header) && (plan_.takes_thunks || !is_lazy(value))) {
       if (put_off_for_samples(field)) return;
       take_in_slices(value);
-    } else if (!has_stopped_ && !is_small && weighs(value, kLeastWords)) {
+    } else if (const bool is_heavy = !has_stopped_ && !is_small && weighs(value, kLeastWords); is_heavy && !is_fork(value)) {
       take(value);
     } else {
-      settle_fields(value, can_move(value));
+      kept_bytes_ += can_move(value) ? header.words() * kWordBytes : 0;
+      settle_fields(value, !is_heavy && can_move(value));
       return keep(value);
     }
   }
   field = enter(*trail_of(value));
-  if ((words_ + exits_.size()) * kWordBytes >= plan_.bale_bytes) close();
+  if ((words_ + exits_.size()) * kWordBytes >= plan_.bale_bytes) close_parcel();
 }
 
 // Once it has come back from another node it is a copy, which need not be sent again.
@@ -189,17 +199,35 @@ inline bool Baler::can_move(Value value) const {
          !(has_digits(value) && header_of(value.pointer(0)).words() >= most_words_);
 }
 
-bool Baler::weighs(Value value, size_t words) {
-  std::array<uint64_t, kTrailingWords> stack;
+bool Baler::weighs(Value value, size_t words, size_t words_per_entry) {
+  std::array<uint64_t, kMostWeighedWords> stack;
   stack[0] = value.bits;
   size_t sum = 0;
   for (size_t size = 1; size > 0;) {
     const Value next{stack[--size]};
-    if (is_literal(next) || !can_move(next) || trail_of(next) != nullptr) continue;
+    if (is_literal(next)) continue;
+    if (header_of(next) == kBaleEntry && (sum += words_per_entry) >= words) return true;
+    if (!can_move(next) || trail_of(next) != nullptr) continue;
     if ((sum += header_of(next).words()) >= words) return true;
-    for (const Value field : fields_of(next)) stack[size++] = field.bits;
+    for (const Value field : fields_of(next)) {
+      if (is_literal(field)) continue;
+      __builtin_prefetch(field.object());
+      stack[size++] = field.bits;
+    }
   }
   return false;
+}
+
+bool Baler::is_fork(Value value) {
+  constexpr size_t kLimitPerForks = 4;
+  if (!plan_.makes_parcels || kept_bytes_ > heap_.limit_bytes() / kLimitPerForks) return false;
+  const size_t words = std::min(plan_.bale_bytes / kWordBytes, kMostWeighedWords);
+  const auto is_branch = [&](Value field) {
+    return !is_literal(field) && (header_of(field) == kBaleEntry || weighs(field, words, words));
+  };
+  int branches = 0;
+  return std::ranges::any_of(std::views::reverse(fields_of(value)),
+                             [&](Value field) { return is_branch(field) && ++branches == 2; });
 }
 
 inline uint64_t* Baler::trail_of(Value value) {
@@ -227,7 +255,8 @@ Value Baler::enter(uint64_t& trail) {
 // its size, and the small ones go along.
 void Baler::take(Value root) {
   constexpr size_t kWordsPerPending = 8;
-  const size_t bale_words = plan_.bale_bytes / kWordBytes;
+  constexpr size_t kParcelsBelowAFork = 6;
+  const size_t bale_words = plan_.bale_bytes / kWordBytes * (plan_.makes_parcels ? kParcelsBelowAFork : 1);
   bool is_full = false;
   size_t small_above = SIZE_MAX;  // The pending fields from here on are those of something small.
   copy(root);
@@ -266,18 +295,15 @@ bool Baler::put_off_for_samples(Value& field) {
 
 // All that goes along comes back at once. So beyond the first slice, whatever is worth an entry gets one.
 void Baler::take_in_slices(Value array) {
-  if (words_ > 0) close();
+  close();
   std::vector<Value> slices;
   for (std::span<const Value> elements = array.pointers(); !elements.empty();)
     slices.push_back(take_slice(elements, slices.empty() ? kTrailingWords : kLeastWords));
   *array.object() |= kMoved;
   uint64_t& trail = array.object()[1] = slices.front().bits;
   if (slices.size() == 1) return;
-  enter(trail = trail_to(number_, 0));
-  const Value tag = add_tag(slices.size());
-  tag.pointer(0) = Value{};
-  std::ranges::copy(slices, &tag.pointer(1));
-  number_ = bales_.add();
+  enter(trail = trail_to(0));
+  end_bale(make_tag(heap_, Value{}, slices));
 }
 
 Value Baler::take_slice(std::span<const Value>& elements, size_t small_words) {
@@ -295,7 +321,7 @@ Value Baler::take_slice(std::span<const Value>& elements, size_t small_words) {
     ++at;
   }
   elements = elements.subspan(count);
-  uint64_t trail = trail_to(number_, offset);
+  uint64_t trail = trail_to(offset);
   const Value entry = enter(trail);
   close();
   return entry;
@@ -317,7 +343,7 @@ inline size_t Baler::copy(Value value) {
       pending_.push_back(offset + word);
     }
   }
-  const uint64_t trail = trail_to(number_, offset);
+  const uint64_t trail = trail_to(offset);
   if (header.kind() == Kind::Bytes) {
     trails_of_bytes_.try_emplace(value.bits, trail);
   } else {
@@ -330,8 +356,10 @@ inline size_t Baler::copy(Value value) {
 
 inline uint64_t Baler::point_to(size_t at, Value value) {
   const uint64_t* trail = trail_of(value);
-  const bool is_inside = trail != nullptr && spot_in(*trail).number() == number_;
-  return is_inside ? inner(at, spot_in(*trail).offset_words()) : exit_to(value);
+  if (trail == nullptr) return exit_to(value);
+  const Spot spot = spot_in(*trail);
+  const bool is_inside = spot.number() == number_ && spot.offset_words() >= parcels_.words();
+  return is_inside ? inner(at, spot.offset_words() - parcels_.words()) : exit_to(value);
 }
 
 uint64_t Baler::exit_to(Value value) {
@@ -340,44 +368,49 @@ uint64_t Baler::exit_to(Value value) {
   return bale::kExit + found->second * kWordBytes;
 }
 
-// For the open bale, whose entries get it. The caller fills it.
-Value Baler::add_tag(size_t exits) {
-  const Header header = Header::of_length(Kind::Array, 1 + exits);
-  uint64_t* const object = heap_.allocate_words(header.words());
-  *object = header.bits;
-  const Value tag = tags_.emplace_back(Value::of(object));
-  for (const Value entry : entries_) entry.pointer(0) = tag;
-  entries_.clear();
-  added_bytes_ += header.words() * kWordBytes;
-  return tag;
+inline uint64_t Baler::trail_to(size_t offset) const {
+  return 2 * Spot::at(number_, parcels_.words() + offset).bits + 1;
 }
 
 void Baler::restore_leaves() {
   for (const Value leaf : leaves_) {
     uint64_t* const words = leaf.object();
     words[0] += kOneCopy - kMoved;
-    words[1] = body_.begin()[spot_in(words[1]).offset_words() + 1];
+    words[1] = body_.begin()[spot_in(words[1]).offset_words() - parcels_.words() + 1];
   }
   leaves_.clear();
 }
 
-void Baler::close() {
+void Baler::close_parcel() {
   restore_leaves();
-  const Value tag = add_tag(exits_.size());
-  const size_t bytes = words_ * kWordBytes;
-  packed_.resize(std::max(packed_.size(), 2 + most_packed_bytes(words_) / kWordBytes));
-  packed_[0] = words_;
-  const size_t packed_bytes =
-      kWordBytes + pack({body_.begin(), words_}, reinterpret_cast<char*>(&packed_[1]));
-  tag.pointer(0) =
-      bales_.cellar().store_packed({reinterpret_cast<char*>(packed_.data()), packed_bytes}, bytes);
-  std::ranges::copy(exits_, &tag.pointer(1));
-  if (!exits_.empty()) unsettled_.emplace_back(tag.pointers().subspan(1), false);
-  bales_.set_bytes(std::exchange(number_, bales_.add()), bytes);
-  moved_bytes_ += bytes;
-  words_ = 0;
+  packed_.resize(std::max(packed_.size(), most_packed_bytes(words_)));
+  parcels_.add({words_, {packed_.data(), pack({body_.begin(), words_}, packed_.data())}, exits_});
+  moved_bytes_ += std::exchange(words_, 0) * kWordBytes;
+  added_bytes_ += exits_.size() * kWordBytes;
+  if (plan_.makes_parcels && parcels_.has_room()) {
+    leads_.insert(leads_.end(), exits_.rbegin(), exits_.rend());
+  } else {
+    close();
+  }
   exits_.clear();
   exit_numbers_.clear();
+}
+
+void Baler::close() {
+  if (words_ > 0) close_parcel();
+  if (parcels_.words() == 0) return;
+  bales_.set_bytes(number_, parcels_.words() * kWordBytes);
+  end_bale(parcels_.finish(heap_, bales_.cellar()));
+}
+
+void Baler::end_bale(Value tag) {
+  tags_.push_back(tag);
+  for (const Value entry : entries_) entry.pointer(0) = tag;
+  entries_.clear();
+  leads_.clear();
+  if (tag.pointers().size() > 1) unsettled_.emplace_back(tag.pointers().subspan(1), false);
+  added_bytes_ += 2 * kWordBytes;
+  number_ = bales_.add();
 }
 
 }  // namespace lazuli::machine

@@ -12,6 +12,11 @@
 // It takes all that it can, hot or cold. What is in use comes back at about what it cost to write, so that is
 // within a constant factor of the best choice, and the next round is as far off as can be.
 //
+// Note [Forks]
+// Every look-up in a tree passes through its top, which would come back after each round, in many pieces. So
+// when it makes parcels, an object stays if two of its fields each lead to a parcel's worth. A tree has fewer
+// such *forks* than parcels, and a look-up then opens one parcel. They get at most a quarter of the limit.
+//
 // Note [Slices]
 // A long array and its small elements can be more than any bale holds, and an entry for each element would
 // free nothing. So it is cut into *slices*: shorter arrays, each in a bale with its elements. The array's own
@@ -34,6 +39,7 @@
 #include "base/spin_lock.h"
 #include "machine/machine.h"
 #include "machine/spill/bales.h"
+#include "machine/spill/parcels.h"
 
 namespace lazuli::machine {
 
@@ -57,8 +63,10 @@ class Baler {
   // These two lead the fields of something that stays to what has become of their objects.
   void settle_fields(Value holder, bool is_small);
   void settle(Value& field, bool is_small);
+  void settle_all();
   // Whether what could move with it comes to so many words.
-  bool weighs(Value value, size_t words);
+  bool weighs(Value value, size_t words, size_t words_per_entry = 0);
+  bool is_fork(Value value);
   [[nodiscard]] bool can_move(Value value) const;
   [[nodiscard]] bool goes_alone(Header header) const;
   [[nodiscard]] bool is_long_array(Header header) const;
@@ -72,11 +80,13 @@ class Baler {
   // Removes the elements that it has taken, with those of fewer than `small_words`. Gives the slice's entry.
   Value take_slice(std::span<const Value>& elements, size_t small_words);
   size_t copy(Value value);  // Gives its offset.
-  // What the field at this offset of the open bale has for a value that it does not take now.
+  // What the field at this offset of the open parcel has for a value that it does not take now.
   uint64_t point_to(size_t at, Value value);
   uint64_t exit_to(Value value);
-  Value add_tag(size_t exits);
+  [[nodiscard]] uint64_t trail_to(size_t offset) const;
   void restore_leaves();
+  void close_parcel();
+  void end_bale(Value tag);
   void close();
 
   heap::Heap& heap_;
@@ -86,6 +96,7 @@ class Baler {
   bool has_stopped_ = false;
   size_t moved_bytes_ = 0;
   size_t added_bytes_ = 0;
+  size_t kept_bytes_ = 0;
 
   SpinLock marks_lock_;
   std::vector<std::unique_ptr<Marks>> marks_;
@@ -100,12 +111,16 @@ class Baler {
 
   // The open bale.
   uint64_t number_ = 0;
+  ParcelWriter parcels_;  // Those that are closed.
+  std::vector<Value> entries_;
+  std::vector<Value> leads_;  // Its exits, from which it is filled. They are settled once it has a tag.
+
+  // The open parcel.
   heap::Region body_;
-  std::vector<uint64_t> packed_;
+  std::vector<char> packed_;
   size_t words_ = 0;
   std::vector<uint32_t> pending_;  // Offsets of fields that still hold their Values.
   std::vector<Value> leaves_;      // Those that later bales may copy again.
-  std::vector<Value> entries_;
   std::vector<Value> exits_;
   absl::flat_hash_map<uint64_t, uint32_t> exit_numbers_;
 };

@@ -14,6 +14,10 @@ namespace {
 
 using bale::Spot;
 
+// How many openings may lie between two of one scan.
+constexpr uint64_t kLateBales = 1024;
+constexpr uint64_t kLateParcels = 64;
+
 // It stays there when another evaluator resolves the entry.
 Spot spot_of(Value entry) { return {entry.object()[1 + kBaleEntry.pointers()]}; }
 
@@ -76,8 +80,11 @@ std::optional<Value> Bales::open(Value spilled) {
   if (header != kBaleEntry) return std::nullopt;
   const uint64_t number = spot_of(spilled).number();
   std::unique_lock lock(lock_for(number));
-  Bale& bale = bales_.at(number);
-  if (bale.entries.empty()) return std::nullopt;
+  if (spilled.header() != kBaleEntry) return std::nullopt;
+  const auto found = bales_.find(number);
+  LAZULI_CHECK_JOB(found != bales_.end());
+  Bale& bale = found->second;
+  for (const Value entry : bale.entries) __builtin_prefetch(entry.object() + 2);
   const Value tag = spilled.pointer(0);
   const Value body = follow(tag.pointer(0));
   if (body.is_immediate()) {
@@ -85,7 +92,7 @@ std::optional<Value> Bales::open(Value spilled) {
     lock.unlock();
     return join(number, tag);
   }
-  const Cellar::Lot* lot = cellar_.find(body);
+  Cellar::Lot* lot = cellar_.find(body);
   if (lot == nullptr && !body.is_evaluated() && !is_failure(body)) return body;
 
   std::string read(lot != nullptr ? lot->bytes() : 0, '\0');
@@ -95,16 +102,37 @@ std::optional<Value> Bales::open(Value spilled) {
       machine_.resolve(entry, twin_of(heap_, failure));
     return std::nullopt;
   }
-  ByteReader in(lot != nullptr ? read : body.bytes());
-  const size_t count = in.word();
-  LAZULI_CHECK_JOB(count <= bale::kMaxWords);
-  std::vector<uint64_t> words(count + heap::kSmallWords);
-  unpack(in.rest(), {words.data(), count});
-  rebuild({words.data(), count}, tag);
-  for (const Value entry : std::exchange(bale.entries, {}))
-    machine_.resolve(entry, {words[spot_of(entry).offset_words()]});
-  note_opening(number, count * sizeof(uint64_t));
+  const ParcelReader all(lot != nullptr ? read : body.bytes(), tag);
+  ParcelReader parcels = all;
+  std::optional<Parcel> parcel = parcels.next();
+  while (parcel && !parcel->has(spot_of(spilled))) parcel = parcels.next();
+  LAZULI_CHECK_JOB(parcel.has_value());
+  const size_t bytes = parcel->words * heap::kWordBytes;
+  // A gap in memory, or on another node, would go on counting against a limit.
+  const bool may_leave_gap = lot != nullptr && lot->loose().empty();
+  const bool is_scan = note_opening(found, may_leave_gap ? bytes : std::max(bytes, bale.bytes));
+  if (may_leave_gap && !is_scan) {
+    open(bale, *parcel);
+    if (!bale.entries.empty()) cellar_.lighten(*lot, bytes);
+    return std::nullopt;
+  }
+  if (!may_leave_gap) counters_.fetched_bytes += std::max(bytes, bale.bytes);
+  if (may_leave_gap && lot->weight_bytes() > bytes) note_opening(found, lot->weight_bytes() - bytes);
+  for (parcels = all; (parcel = parcels.next());) open(bale, *parcel);
   return std::nullopt;
+}
+
+void Bales::open(Bale& bale, const Parcel& parcel) {
+  const auto is_inside = [&](Value entry) { return parcel.has(spot_of(entry)); };
+  if (std::ranges::none_of(bale.entries, is_inside)) return;
+  std::vector<uint64_t> words(parcel.words + heap::kSmallWords);
+  unpack(parcel.packed, {words.data(), parcel.words});
+  rebuild({words.data(), parcel.words}, parcel.exits);
+  std::ranges::fill(parcel.exits, Value{});
+  for (const Value entry : bale.entries) {
+    if (is_inside(entry)) machine_.resolve(entry, {words[spot_of(entry).offset_words() - parcel.offset_words]});
+  }
+  std::erase_if(bale.entries, is_inside);
 }
 
 std::optional<Value> Bales::join(uint64_t number, Value tag) {
@@ -119,18 +147,25 @@ std::optional<Value> Bales::join(uint64_t number, Value tag) {
   const auto failure = std::ranges::find_if(slices, is_failure);
   const Value whole = failure != slices.end() ? twin_of(heap_, *failure) : concatenate(heap_, slices);
   machine_.resolve(std::exchange(bale.entries, {}).front(), whole);
-  note_opening(number, 0);
+  note_opening(bales_.find(number), 0);
   return std::nullopt;
 }
 
-void Bales::note_opening(uint64_t number, size_t bytes) {
-  Bale& bale = bales_.at(number);
-  const size_t before_bytes = std::max(run_bytes(number - 1), run_bytes(number + 1));
+bool Bales::note_opening(Numbered opened, size_t bytes) {
+  auto& [number, bale] = *opened;
+  const uint64_t late_openings = bytes < bale.bytes ? kLateParcels : kLateBales;
+  size_t before_bytes = 0;
+  for (auto near = opened == bales_.begin() ? opened : std::prev(opened);
+       near != bales_.end() && near->first <= number + 1; ++near) {
+    if (near->first + 1 >= number) before_bytes = std::max(before_bytes, run_bytes(near->second, late_openings));
+  }
   bale.run_bytes = before_bytes + bytes;
   bale.opened_at = ++openings_;
   counters_.opened_bytes += bytes;
   // A look-up in a tree often ends with two or three neighbours.
-  if (before_bytes > 3 * bytes) counters_.scanned_bytes += bytes;
+  const bool is_scan = before_bytes > 3 * std::max(bytes, bale.bytes);
+  if (is_scan) counters_.scanned_bytes += bytes;
+  return is_scan;
 }
 
 Value Bales::read(Value receipt) {
@@ -152,7 +187,7 @@ Value Bales::make_loss() {
   return make_failure(heap_, Reason::Lost, "a value was lost to a damaged disk");
 }
 
-void Bales::rebuild(std::span<uint64_t> words, Value tag) {
+void Bales::rebuild(std::span<uint64_t> words, std::span<const Value> exits) {
   heap_.note_lasting(words.size_bytes());
   for (size_t at = 0; at < words.size();) {
     const size_t count = Header{words[at]}.words();
@@ -167,7 +202,7 @@ void Bales::rebuild(std::span<uint64_t> words, Value tag) {
       Value& field = object.pointer(word - 1);
       if (bale::is_literal(field)) continue;
       if (field.bits >= bale::kExit) {
-        heap_.write(field, tag.pointer((field.bits - bale::kExit) / sizeof(uint64_t)));
+        heap_.write(field, exits[(field.bits - bale::kExit) / sizeof(uint64_t) - 1]);
       } else {
         field.bits = words[at + word + field.bits / sizeof(uint64_t) - bale::kInner / sizeof(uint64_t)];
       }
@@ -176,13 +211,15 @@ void Bales::rebuild(std::span<uint64_t> words, Value tag) {
   }
 }
 
-size_t Bales::run_bytes(uint64_t number) {
+size_t Bales::run_bytes(const Bale& bale, uint64_t most_openings) const {
   // Several tasks may take turns. By chance, one in a few dozen would seem to follow a neighbour.
-  const uint64_t late_openings = std::clamp<uint64_t>(bales_.size() / 32, 4, 1024);
+  const uint64_t late_openings = std::clamp<uint64_t>(bales_.size() / 32, 4, most_openings);
+  return openings_ - bale.opened_at < late_openings ? bale.run_bytes.load() : 0;
+}
+
+size_t Bales::run_bytes(uint64_t number) {
   const auto found = bales_.find(number);
-  if (found == bales_.end()) return 0;
-  const bool is_late = openings_ - found->second.opened_at < late_openings;
-  return is_late ? found->second.run_bytes.load() : 0;
+  return found == bales_.end() ? 0 : run_bytes(found->second, kLateBales);
 }
 
 // As much again as it has read in a row.
@@ -205,10 +242,69 @@ std::vector<Value> Bales::stale_entries(size_t most_bytes) {
   size_t bytes = 0;
   for (const auto& [number, bale] : bales_) {
     if (!bale.is_stale || bale.entries.empty()) continue;
-    entries.push_back(bale.entries.front());
+    entries.insert(entries.end(), bale.entries.begin(),
+                   lot_on_disk(bale) != nullptr ? bale.entries.end() : bale.entries.begin() + 1);
     if ((bytes += bale.bytes > 0 ? bale.bytes : most_bytes / 8) >= most_bytes) break;
   }
   return entries;
+}
+
+const Cellar::Lot* Bales::lot_on_disk(const Bale& bale) {
+  if (bale.entries.empty()) return nullptr;
+  const Cellar::Lot* lot = cellar_.find(bale.entries.front().pointer(0).pointer(0));
+  return lot != nullptr && lot->loose().empty() ? lot : nullptr;
+}
+
+std::vector<std::pair<double, uint64_t>> Bales::emptiest_first() {
+  std::vector<std::pair<double, uint64_t>> found;
+  for (const auto& [number, bale] : bales_) {
+    const Cellar::Lot* lot = lot_on_disk(bale);
+    if (lot == nullptr || lot->weight_bytes() == bale.bytes) continue;
+    found.emplace_back(
+        bale.bytes == 0 ? 0 : static_cast<double>(lot->weight_bytes()) / static_cast<double>(bale.bytes), number);
+  }
+  std::ranges::sort(found);
+  return found;
+}
+
+void Bales::close_gaps(size_t wanted_bytes) {
+  constexpr double kLeastShare = 0.4;
+  const Disk& disk = cellar_.disk();
+  ParcelWriter out;
+  uint64_t to = 0;
+  const auto finish = [&] {
+    set_bytes(to, out.words() * heap::kWordBytes);
+    const Value tag = out.finish(heap_, cellar_);
+    for (const Value entry : bales_.at(to).entries) entry.pointer(0) = tag;
+  };
+  for (const auto& [share, number] : emptiest_first()) {
+    // While a snapshot is being written, what is freed is no room.
+    if (disk.frozen_bytes() > 0 || disk.is_damaged()) break;
+    if (share >= kLeastShare && disk.room_bytes() >= wanted_bytes) break;
+    Bale& bale = bales_.at(number);
+    const Cellar::Lot& lot = *lot_on_disk(bale);
+    std::string body(lot.bytes(), '\0');
+    if (!lot.read(body.data())) break;
+    ParcelReader parcels(body, bale.entries.front().pointer(0));
+    // One from a snapshot may turn out to have none.
+    if ((bale.bytes = parcels.words() * heap::kWordBytes) == lot.weight_bytes()) continue;
+    std::vector<Value> entries = std::exchange(bale.entries, {});
+    while (const std::optional<Parcel> parcel = parcels.next()) {
+      const auto inside = std::ranges::partition(entries, [&](Value entry) { return !parcel->has(spot_of(entry)); });
+      if (inside.empty()) continue;
+      if (out.words() == 0) to = add();
+      for (const Value entry : inside) {
+        entry.raw(0) = Spot::at(to, out.words() + spot_of(entry).offset_words() - parcel->offset_words).bits;
+        add_entry(entry);
+      }
+      entries.erase(inside.begin(), inside.end());
+      bales_.at(to).is_stale |= bale.is_stale;
+      out.add(*parcel);
+      if (!out.has_room()) finish();
+    }
+    cellar_.drop(lot.receipt().raw(0));
+  }
+  if (out.words() > 0) finish();
 }
 
 void Bales::adopt(std::span<Value> entries) {

@@ -13,6 +13,7 @@
 
 #include "heap/heap.h"
 #include "machine/spill/cellar.h"
+#include "machine/spill/parcels.h"
 
 namespace lazuli::machine {
 
@@ -27,6 +28,7 @@ class Bales : private heap::Roots {
     uint64_t baled_bytes = 0;
     std::atomic<uint64_t> opened_bytes = 0;
     std::atomic<uint64_t> scanned_bytes = 0;  // Of those, what was opened after a row of neighbours.
+    std::atomic<uint64_t> fetched_bytes = 0;  // Likewise, what was not on this node's disk.
   };
 
   Bales(Machine& machine, Disk* disk);
@@ -40,7 +42,7 @@ class Bales : private heap::Roots {
   // Roughly, all that it takes to keep track of the bales, in the heap or not.
   [[nodiscard]] size_t table_bytes() const;
 
-  // Resolves an entry, with all the others of its bale, or a receipt: to a Failure, if the bytes are lost. If
+  // Resolves an entry, with all the others of its parcel, or a receipt: to a Failure, if the bytes are lost. If
   // they are on another node, it gives the Remote that must be resolved first.
   std::optional<Value> open(Value spilled);
   // What a receipt would be resolved to.
@@ -49,9 +51,11 @@ class Bales : private heap::Roots {
   bool peek(Value remote, std::vector<uint64_t>& words);
   // The bodies that a reader who has come to this entry will probably need next, within `most_bytes`.
   std::vector<Value> bodies_ahead(Value entry, size_t most_bytes);
-  // An entry of each of some bales that have lost one. Their garbage, and all that it leads to, stays until
+  // Enough entries to open some bales that have lost one. Their garbage, and all that it leads to, stays until
   // they are opened.
   std::vector<Value> stale_entries(size_t most_bytes);
+  // Rewrites bales that are mostly gaps, and then others, until gaps do not keep so many bytes off the disk.
+  void close_gaps(size_t wanted_bytes);
 
   // These three are for whoever makes one.
   uint64_t add() { return ++last_number_; }
@@ -70,13 +74,23 @@ class Bales : private heap::Roots {
     bool is_joining = false;  // Its slices are being opened: see Note [Slices].
   };
 
+  using Numbered = std::map<uint64_t, Bale>::iterator;
+
   std::mutex& lock_for(uint64_t number) { return locks_[number % locks_.size()]; }
   // As open(), for a tag without a body.
   std::optional<Value> join(uint64_t number, Value tag);
-  void note_opening(uint64_t number, size_t bytes);
+  // Resolves its entries, if it has any.
+  void open(Bale& bale, const Parcel& parcel);
+  // Returns whether it is part of a scan.
+  bool note_opening(Numbered opened, size_t bytes);
+  // Null unless the body is on this node's disk.
+  const Cellar::Lot* lot_on_disk(const Bale& bale);
+  // The numbers of the bales that may have gaps, each after the share of it that is left.
+  std::vector<std::pair<double, uint64_t>> emptiest_first();
   // Leaves in `words`, in the place of each object's header, its new self.
-  void rebuild(std::span<uint64_t> words, Value tag);
-  // That of the bale with this number, if it has been opened lately.
+  void rebuild(std::span<uint64_t> words, std::span<const Value> exits);
+  // These two give 0 unless the bale has been opened lately.
+  [[nodiscard]] size_t run_bytes(const Bale& bale, uint64_t most_openings) const;
   size_t run_bytes(uint64_t number);
   Value make_loss();
   void sweep(heap::Collector& collector) override;

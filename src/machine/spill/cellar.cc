@@ -39,16 +39,22 @@ size_t Cellar::disk_room_bytes() const {
 }
 
 bool Cellar::write(Lot& lot, std::string_view bytes) {
-  if (lot.weight_bytes_ > disk_room_bytes()) return false;
+  if (!may_overdraw_ && lot.weight_bytes_ > disk_room_bytes()) return false;
   lot.extent_ = disk_.write(bytes);
   if (lot.extent_) written_bytes_ += lot.weight_bytes_;
   return lot.extent_.has_value();
 }
 
-const Cellar::Lot* Cellar::find(Value receipt) {
+Cellar::Lot* Cellar::find(Value receipt) {
   if (!is_receipt(receipt)) return nullptr;
   const std::scoped_lock lock(mutex_);
-  return numbered(receipt.raw(0));
+  const auto found = lots_.find(receipt.raw(0));
+  return found == lots_.end() || !is_receipt(found->second.receipt_) ? nullptr : &found->second;
+}
+
+void Cellar::lighten(Lot& lot, size_t weight_bytes) {
+  lot.receipt_.raw(1) = lot.weight_bytes_ -= weight_bytes;
+  bytes_ -= weight_bytes;
 }
 
 const Cellar::Lot* Cellar::numbered(uint64_t number) const {

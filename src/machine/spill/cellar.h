@@ -47,7 +47,9 @@ class Cellar {
   // For a receipt that has come from a snapshot.
   void store(std::string_view bytes, Value receipt);
   // Null if it is no receipt. Nobody may be resolving it. The lot lasts until the next pause or collection.
-  const Lot* find(Value receipt);
+  Lot* find(Value receipt);
+  // So much of a lot on the disk is no longer needed. Nobody else may be using the lot.
+  void lighten(Lot& lot, size_t weight_bytes);
 
   // The rest are for a pause.
 
@@ -55,6 +57,8 @@ class Cellar {
   std::vector<uint64_t> tidy();
   // Null if it has gone. It takes no lock, so a forked child may call it.
   [[nodiscard]] const Lot* numbered(uint64_t number) const;
+  // Meanwhile only the bytes on the disk must be within its allowance, and not their weight.
+  void let_overdraw(bool may_overdraw) { may_overdraw_ = may_overdraw; }
   // Its receipt has been resolved.
   void drop(uint64_t number);
   void sweep(const heap::Collector& collector);
@@ -75,6 +79,7 @@ class Cellar {
   heap::Heap& heap_;
   Disk no_disk_;
   Disk& disk_;
+  bool may_overdraw_ = false;
   std::atomic<size_t> bytes_ = 0;
   std::atomic<size_t> loose_bytes_ = 0;
   std::atomic<size_t> resident_bytes_ = 0;

@@ -11,8 +11,8 @@
 // and cycles through bales are collected like any other.
 //
 // The objects lie end to end. A pointer in one is an immediate, a block's constant data, kInner plus a
-// distance in bytes from that pointer, or kExit plus eight times an index into the tag. The body is the count
-// of those words, and then the words, packed.
+// distance in bytes from that pointer, or kExit plus eight times the number of an exit, from 1. Note
+// [Parcels] says how those words make the body.
 #pragma once
 
 #include <algorithm>
@@ -39,6 +39,8 @@ struct BalingPlan {
   size_t bale_bytes = 0;
   size_t most_loose_bytes = 0;  // It stops once the loose lots really take more memory.
   bool takes_thunks = true;
+  bool makes_parcels = false;  // `bale_bytes` is then the size of those.
+  bool may_overdraw = false;
 };
 
 namespace bale {

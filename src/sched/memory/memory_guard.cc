@@ -252,7 +252,7 @@ void MemoryGuard::relieve(size_t limit_bytes, Time now) {
       (((is_cramped && needs_copies()) || is_hovering(limit_bytes)) && used_bytes() > retry_bytes) ||
       (is_overfull(limit_bytes) && used_bytes() > (puts_off_spilling_ ? limit_bytes : retry_bytes));
   const bool is_unfinished = before_bytes && spiller_.can_go_on() && used_bytes() > limit_bytes / 8 * 5;
-  const bool may_help = spiller_.take_wait_for_disk() || !is_stuck;
+  const bool may_help = spiller_.take_wait_for_disk() || spiller_.take_held_back() || !is_stuck;
   if (may_help && spiller_.has_outlet() && (is_due || is_unfinished)) spill(0, limit_bytes, now);
   if (!is_waiting() && used_bytes() > limit_bytes && spiller_.insist(now)) spilled_from_bytes_ = used_bytes();
   if (!is_waiting() && used_bytes() > limit_bytes) make_room(limit_bytes, now);
@@ -288,12 +288,12 @@ void MemoryGuard::spill(size_t least_bytes, size_t limit_bytes, Time now) {
   const bool keeps_copies = spills_copies(limit_bytes);
   spiller_.spill(
       limit_bytes + limit_bytes / 16 - taken_bytes, keeps_copies,
-      [&] {
-        if (used_bytes() <= least_bytes) return false;
+      [&]() -> std::optional<size_t> {
+        if (used_bytes() <= least_bytes) return std::nullopt;
         park_hoarders(limit_bytes);
         spilled_from_bytes_ = used_bytes();
         if (!keeps_copies && global_heap_.sizes().copies > 0) note_shedding_round();
-        return true;
+        return spilled_from_bytes_;
       },
       now);
   scheduler_.settle(now);

@@ -45,43 +45,73 @@ bool Spiller::is_reading() const {
 
 bool Spiller::can_go_on() const { return was_cut_short_ && machine_.bales().cellar().loose_bytes() == 0; }
 
-// A scan wants large bales, whose entries cost least. Look-ups want small ones.
-machine::BalingPlan Spiller::plan(size_t spare_bytes) {
+// The tables of parcels are the runtime's choice, so they count only as far as those of bales would.
+bool Spiller::fits_here(size_t used_bytes) const {
+  machine::Bales& bales = machine_.bales();
+  const size_t limit_bytes = machine_.heap().limit_bytes();
+  const size_t excused_bytes = bales.table_bytes() - std::min(bales.table_bytes(), limit_bytes / 16);
+  return used_bytes + bales.cellar().disk_bytes() <=
+         limit_bytes + bales.cellar().disk().allowance_bytes() + excused_bytes;
+}
+
+// A scan wants large bales, whose entries cost least. Look-ups want small ones, and then parcels, of a size at
+// which their entries and forks take about a third of the limit.
+machine::BalingPlan Spiller::plan(size_t used_bytes, size_t spare_bytes) {
   constexpr size_t kLeastBytes = size_t{15} << 9;  // With what goes along, it packs into a block of the disk.
   constexpr size_t kUsualBytes = size_t{112} << 10;  // One that comes back from another node dies young.
   constexpr size_t kMostBytes = size_t{1} << 20;
+  constexpr size_t kLeastParcelBytes = 256;
+  constexpr size_t kLimitPerParcel = 160;
   constexpr size_t kLimitParts = 64;
-  const machine::Bales::Counters& counters = machine_.bales().counters();
+  machine::Bales& bales = machine_.bales();
+  const machine::Bales::Counters& counters = bales.counters();
   const uint64_t opened = counters.opened_bytes - std::exchange(opened_bytes_, counters.opened_bytes);
   const uint64_t scanned = counters.scanned_bytes - std::exchange(scanned_bytes_, counters.scanned_bytes);
+  const uint64_t fetched = counters.fetched_bytes - std::exchange(fetched_bytes_, counters.fetched_bytes);
   const size_t limit_bytes = machine_.heap().limit_bytes();
-  const bool is_dear = machine_.bales().table_bytes() > limit_bytes / 8;
+  const bool is_dear = bales.table_bytes() > limit_bytes / (makes_parcels_ ? 4 : 8);
   const size_t most_bytes =
       std::clamp(limit_bytes / kLimitParts, kLeastBytes, is_dear ? kMostBytes : kUsualBytes);
   const bool is_scattered = opened > limit_bytes / 8 && scanned < opened / 4;
   scattered_rounds_ = is_scattered ? scattered_rounds_ + 1 : 0;
   const size_t bytes = std::min(bale_bytes_, most_bytes);
   bale_bytes_ = std::clamp(is_scattered && !is_dear ? bytes / 8 : 2 * bytes, kLeastBytes, most_bytes);
-  return {bale_bytes_, may_recruit_ || !candidates_.empty() ? spare_bytes : 0, takes_thunks_};
+
+  const size_t parcel_bytes = std::max(
+      kLeastParcelBytes, kLimitPerParcel * (used_bytes + bales.cellar().disk_bytes()) / limit_bytes);
+  // Only a bale on this node's disk opens in part.
+  const bool fits = fits_here(used_bytes);
+  makes_parcels_ = scattered_rounds_ >= 2 && !is_dear && parcel_bytes < kLeastBytes / 4 && fits && fetched < opened / 4;
+  has_made_parcels_ = has_made_parcels_ || makes_parcels_;
+  return {.bale_bytes = makes_parcels_ ? parcel_bytes : bale_bytes_,
+          .most_loose_bytes = may_recruit_ || !candidates_.empty() ? spare_bytes : 0,
+          .takes_thunks = takes_thunks_,
+          .makes_parcels = makes_parcels_,
+          .may_overdraw = has_made_parcels_ && fits};
 }
 
-void Spiller::spill(size_t spare_bytes, bool keeps_copies, absl::FunctionRef<bool()> is_needed, Time now) {
+void Spiller::spill(size_t spare_bytes, bool keeps_copies, Measure measure, Time now) {
   constexpr size_t kLimitPerReopened = 32;
   machine::Bales& bales = machine_.bales();
   const heap::Heap& heap = machine_.heap();
-  for (const Value entry : bales.stale_entries(heap.limit_bytes() / kLimitPerReopened))
-    global_heap_.on_blocked(entry, /*demanded=*/false);
+  for (const Value entry : bales.stale_entries(heap.limit_bytes() / kLimitPerReopened)) {
+    if (machine::is_spilled(entry)) global_heap_.on_blocked(entry, /*demanded=*/false);
+  }
+  bales.close_gaps(heap.limit_bytes() / 2);
   size_t before_bytes = 0;
+  machine::BalingPlan made;
   global_heap_.bale([&]() -> std::optional<machine::BalingPlan> {
-    if (!is_needed()) return std::nullopt;
+    const std::optional<size_t> used_bytes = measure();
+    if (!used_bytes) return std::nullopt;
     before_bytes = heap.statistics().live_bytes;
     refusals_ = bales.cellar().disk().refusals();
     bales.cellar().tidy();
-    return plan(spare_bytes);
+    return made = plan(*used_bytes, spare_bytes);
   });
   if (before_bytes == 0) return;
   was_cut_short_ = bales.cellar().resident_bytes() > spare_bytes;
-  spdlog::debug("bales of {} bytes took a heap from {} to {}, and leave {} loose", bale_bytes_, before_bytes,
+  has_held_back_ = makes_parcels_ || (was_cut_short_ && bales.cellar().disk().frozen_bytes() > 0);
+  spdlog::debug("bales of {} bytes took a heap from {} to {}, and leave {} loose", made.bale_bytes, before_bytes,
                 heap.statistics().live_bytes, bales.cellar().loose_bytes());
   // The first collection could not know which chunks would be left nearly empty.
   const uint64_t collections = heap.statistics().major_collections;

@@ -1,5 +1,10 @@
 // Moves a full node's data out of its heap: into bales, which go to its disk, and when that is full to other
 // nodes. MemoryGuard says when. It is the loop's, under Exclusive.
+//
+// Note [Overdrafts]
+// A job that nearly fills both memory and disk has little room to read into, and look-ups would bring a round
+// every moment. But data takes less on the disk than it weighs. So once a run has made parcels, and for as long
+// as all its data would fit memory and disk together, a round may put more weight there than is allowed.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -32,9 +37,13 @@ class Spiller {
   // Whether bales would have somewhere to go.
   [[nodiscard]] bool has_outlet() const;
   [[nodiscard]] bool has_disk_for(size_t bytes) const;
-  // Makes a major collection, and then bales, if that `is_needed`. That may not change the heap. What the
-  // disk cannot take stays in memory, up to `spare_bytes`, and is then deposited.
-  void spill(size_t spare_bytes, bool keeps_copies, absl::FunctionRef<bool()> is_needed, Time now);
+  // Gives the memory in use, or nothing if no bales are needed. It may not change the heap.
+  using Measure = absl::FunctionRef<std::optional<size_t>()>;
+  // Makes a major collection, measures, and makes bales. What the disk cannot take stays in memory, up to
+  // `spare_bytes`, and is then deposited.
+  void spill(size_t spare_bytes, bool keeps_copies, Measure measure, Time now);
+  // Whether another round could free more than the last: that kept forks, or a snapshot kept room from it.
+  bool take_held_back() { return std::exchange(has_held_back_, false); }
   // Whether much has come back since the last round.
   [[nodiscard]] bool is_reading() const;
   // Whether the last round stopped for want of spare memory, and all that it made has since gone.
@@ -57,7 +66,8 @@ class Spiller {
   std::string_view take_warning();
 
  private:
-  machine::BalingPlan plan(size_t spare_bytes);
+  [[nodiscard]] bool fits_here(size_t used_bytes) const;
+  machine::BalingPlan plan(size_t used_bytes, size_t spare_bytes);
   void deposit(bool insists, Time now);
 
   machine::Machine& machine_;
@@ -73,14 +83,18 @@ class Spiller {
   bool has_named_disk_ = false;  // In the log.
   bool was_mostly_copies_ = false;
   bool was_cut_short_ = false;
+  bool has_held_back_ = false;
+  bool makes_parcels_ = false;
+  bool has_made_parcels_ = false;
   std::optional<Time> patient_until_;  // With nodes that do not answer, or a full disk.
   size_t bale_bytes_ = SIZE_MAX;
   int scattered_rounds_ = 0;  // In a row.
   bool has_warned_ = false;
-  // These three are as of the last round.
+  // These four are as of the last round.
   uint64_t refusals_ = 0;
   uint64_t opened_bytes_ = 0;
   uint64_t scanned_bytes_ = 0;
+  uint64_t fetched_bytes_ = 0;
 };
 
 }  // namespace lazuli::sched
