@@ -178,6 +178,7 @@ void Deposits::step() {
   }
   if (put_off_.empty()) return;
   if (tables_.drop_unneeded) std::exchange(tables_.drop_unneeded, nullptr)();
+  const heap::Heap::Exclusive pause(tables_.heap);
   tables_.heap.collect(true);
   bales_.close_gaps(tables_.heap.limit_bytes());
   for (const Put& put : std::exchange(put_off_, {})) {
