@@ -113,11 +113,20 @@ TEST_F(Spilling, AJobThatPassesItsAllowanceFailsAndNamesIt) {
   EXPECT_THAT(cluster_->answer().error, HasSubstr("--node-disk allows 4 MiB"));
 }
 
-TEST_F(Spilling, ALeakIntoAMapFailsLongBeforeItFillsItsAllowance) {
+// About 190,000 entries fit. Whole bales cost each of them over 10 kB.
+TEST_F(Spilling, ALeakIntoAMapFailsAfterMovingLittleForEachEntry) {
   slice_ = 5us;
   start(1, 8 * kMiB, {"leak", "1000000000", "0"});
-  const bool has_ended = find_root_after(64 * kMiB) == nullptr;
-  KNOWN_BUG(EXPECT_TRUE(has_ended), "has_ended");
+  ASSERT_EQ(find_root_after(size_t{190'000} * 2500), nullptr);
+  EXPECT_THAT(cluster_->answer().error, HasSubstr("--node-disk allows 8 MiB"));
+  printf("XX %f\n", counter("spilled_bytes"));
+}
+
+TEST_F(Spilling, AMapThatStopsJustShortOfItsAllowanceDoesNot) {
+  slice_ = 5us;
+  start(1, 4 * kMiB, {"leak", "92000", "0"});
+  expect_right_answer();
+  EXPECT_EQ(later_runs(), 0);
 }
 
 // The list takes 93% of the limit.

@@ -1,5 +1,7 @@
 #include "machine/spill/baler.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <bit>
 #include <mutex>
@@ -165,10 +167,9 @@ void Baler::settle(Value& field, bool is_small) {
       trails_of_bytes_[value.bits] = bales_.cellar().store(value.bytes()).bits;
       moved_bytes_ += header.byte_count();
     } else if (!has_stopped_ && is_long_array(header) && (plan_.takes_thunks || !is_lazy(value))) {
-      if (put_off_for_samples(field)) return;
       take_in_slices(value);
     } else if (const bool is_heavy = !has_stopped_ && !is_small && weighs(value, kLeastWords); is_heavy && !is_fork(value)) {
-      take(value);
+      take(value, /*is_known_light=*/false);
     } else {
       kept_bytes_ += can_move(value) ? header.words() * kWordBytes : 0;
       settle_fields(value, !is_heavy && can_move(value));
@@ -199,16 +200,15 @@ inline bool Baler::can_move(Value value) const {
          !(has_digits(value) && header_of(value.pointer(0)).words() >= most_words_);
 }
 
-bool Baler::weighs(Value value, size_t words, size_t words_per_entry) {
+bool Baler::weighs(Value value, size_t words, const auto& weight_of) {
   std::array<uint64_t, kMostWeighedWords> stack;
   stack[0] = value.bits;
   size_t sum = 0;
   for (size_t size = 1; size > 0;) {
     const Value next{stack[--size]};
-    if (is_literal(next)) continue;
-    if (header_of(next) == kBaleEntry && (sum += words_per_entry) >= words) return true;
-    if (!can_move(next) || trail_of(next) != nullptr) continue;
-    if ((sum += header_of(next).words()) >= words) return true;
+    const size_t weight = is_literal(next) ? 0 : weight_of(next);
+    if (weight == 0) continue;
+    if ((sum += weight) >= words) return true;
     for (const Value field : fields_of(next)) {
       if (is_literal(field)) continue;
       __builtin_prefetch(field.object());
@@ -218,12 +218,34 @@ bool Baler::weighs(Value value, size_t words, size_t words_per_entry) {
   return false;
 }
 
+inline size_t Baler::movable_words(Value value) {
+  return can_move(value) && trail_of(value) == nullptr ? header_of(value).words() : 0;
+}
+
+bool Baler::weighs(Value value, size_t words) {
+  return weighs(value, words, [&](Value next) { return movable_words(next); });
+}
+
+bool Baler::is_light(Value value, size_t words) {
+  absl::InlinedVector<uint64_t, kTrailingWords> counted;
+  const bool is_heavy = weighs(value, words, [&](Value next) -> size_t {
+    const size_t weight = movable_words(next);
+    if (weight == 0 || goes_alone(header_of(next)) || (next != value && left_out_.contains(next.bits))) return 0;
+    counted.push_back(next.bits);
+    return weight;
+  });
+  if (!is_heavy) return !left_out_.contains(value.bits);
+  if (left_out_.size() > most_words_ / 4) left_out_.clear();
+  left_out_.insert(counted.begin(), counted.end());
+  return false;
+}
+
 bool Baler::is_fork(Value value) {
   constexpr size_t kLimitPerForks = 4;
   if (!plan_.makes_parcels || kept_bytes_ > heap_.limit_bytes() / kLimitPerForks) return false;
   const size_t words = std::min(plan_.bale_bytes / kWordBytes, kMostWeighedWords);
   const auto is_branch = [&](Value field) {
-    return !is_literal(field) && (header_of(field) == kBaleEntry || weighs(field, words, words));
+    return weighs(field, words, [&](Value next) { return header_of(next) == kBaleEntry ? words : movable_words(next); });
   };
   int branches = 0;
   return std::ranges::any_of(std::views::reverse(fields_of(value)),
@@ -253,12 +275,13 @@ Value Baler::enter(uint64_t& trail) {
 
 // A field that is left pending when the bale is full would cost an exit and an entry. So those count towards
 // its size, and the small ones go along.
-void Baler::take(Value root) {
+void Baler::take(Value root, bool is_known_light) {
   constexpr size_t kWordsPerPending = 8;
   constexpr size_t kParcelsBelowAFork = 6;
   const size_t bale_words = plan_.bale_bytes / kWordBytes * (plan_.makes_parcels ? kParcelsBelowAFork : 1);
   bool is_full = false;
-  size_t small_above = SIZE_MAX;  // The pending fields from here on are those of something small.
+  // The pending fields from here on are those of something light.
+  size_t small_above = is_known_light ? 0 : SIZE_MAX;
   copy(root);
   while (!pending_.empty()) {
     const size_t at = pending_.back();
@@ -272,25 +295,14 @@ void Baler::take(Value root) {
     }
     is_full = is_full || words_ + kWordsPerPending * pending_.size() >= bale_words;
     bool goes = words_ < most_words_ && can_move(value) && !goes_alone(header_of(value));
-    if (goes && is_full && small_above == SIZE_MAX) {
-      goes = !weighs(value, kTrailingWords);
+    if (goes && small_above != SIZE_MAX) {
+      goes = !left_out_.contains(value.bits);
+    } else if (goes && is_full) {
+      goes = is_light(value, kTrailingWords);
       if (goes) small_above = pending_.size();
     }
     field = goes ? inner(at, copy(value)) : exit_to(value);
   }
-}
-
-// Small thunks would seem large for what they all share, so a few go first, and take that with them.
-bool Baler::put_off_for_samples(Value& field) {
-  constexpr size_t kSamples = 8;
-  if (!sampled_arrays_.insert(field.bits).second) return false;
-  unsettled_.emplace_back(std::span(&field, 1), false);
-  const std::span<Value> elements = field.pointers();
-  for (size_t sample = 0; sample <= kSamples; ++sample) {
-    Value& element = elements[sample * (elements.size() - 1) / kSamples];
-    if (weighs(element, kTrailingWords)) unsettled_.emplace_back(std::span(&element, 1), false);
-  }
-  return true;
 }
 
 // All that goes along comes back at once. So beyond the first slice, whatever is worth an entry gets one.
@@ -311,8 +323,8 @@ Value Baler::take_slice(std::span<const Value>& elements, size_t small_words) {
   for (; count < elements.size() && words_ + count < most_words_; ++count) {
     const Value element = elements[count];
     if (!is_literal(element) && trail_of(element) == nullptr && can_move(element) &&
-        !weighs(element, small_words))
-      take(element);
+        !goes_alone(header_of(element)) && is_light(element, small_words))
+      take(element, /*is_known_light=*/true);
   }
   const size_t offset = std::exchange(words_, words_ + 1 + count);
   body_.begin()[offset] = Header::of_length(Kind::Array, count).bits;
@@ -394,6 +406,7 @@ void Baler::close_parcel() {
   }
   exits_.clear();
   exit_numbers_.clear();
+  left_out_.clear();
 }
 
 void Baler::close() {

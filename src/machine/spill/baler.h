@@ -22,6 +22,11 @@
 // free nothing. So it is cut into *slices*: shorter arrays, each in a bale with its elements. The array's own
 // entry has a tag without a body, whose exits are the slices. Entering it opens them all, and joins them.
 //
+// Note [Shared weight]
+// What is light goes along with whatever points to it, since an entry would free nothing. Small things that
+// share a large one must not each seem heavy. So what was counted for one that is left out of a parcel counts
+// for no other, and is an exit for them too. Nor do Bytes count that go alone.
+//
 // Note [Leaves]
 // Two structures of the same boxed numbers have no small cut, and an entry takes more than such a *leaf*. So
 // each of the first few bales that point to one gets a copy of its own.
@@ -65,7 +70,12 @@ class Baler {
   void settle(Value& field, bool is_small);
   void settle_all();
   // Whether what could move with it comes to so many words.
-  bool weighs(Value value, size_t words, size_t words_per_entry = 0);
+  bool weighs(Value value, size_t words);
+  // `weight_of` gives 0 for an object that is to be passed by.
+  bool weighs(Value value, size_t words, const auto& weight_of);
+  size_t movable_words(Value value);
+  // Whether fewer words are its own: see Note [Shared weight].
+  bool is_light(Value value, size_t words);
   bool is_fork(Value value);
   [[nodiscard]] bool can_move(Value value) const;
   [[nodiscard]] bool goes_alone(Header header) const;
@@ -73,9 +83,8 @@ class Baler {
   // The word that says where it has gone: its entry or receipt, or twice its Spot plus 1. Null if it is here.
   uint64_t* trail_of(Value value);
   Value enter(uint64_t& trail);
-  void take(Value root);
-  // These three are for Note [Slices]. The first returns whether the field must wait.
-  bool put_off_for_samples(Value& field);
+  void take(Value root, bool is_known_light);
+  // These two are for Note [Slices].
   void take_in_slices(Value array);
   // Removes the elements that it has taken, with those of fewer than `small_words`. Gives the slice's entry.
   Value take_slice(std::span<const Value>& elements, size_t small_words);
@@ -105,7 +114,6 @@ class Baler {
   // Fields that wait for settle(), and whether they are known to lead to little.
   std::vector<std::pair<std::span<Value>, bool>> unsettled_;
   absl::flat_hash_map<uint64_t, uint64_t> trails_of_bytes_;  // An Integer may still need the original.
-  absl::flat_hash_set<uint64_t> sampled_arrays_;
   uint64_t first_number_ = 0;
   std::vector<Value> tags_;  // From that number on.
 
@@ -121,6 +129,7 @@ class Baler {
   size_t words_ = 0;
   std::vector<uint32_t> pending_;  // Offsets of fields that still hold their Values.
   std::vector<Value> leaves_;      // Those that later bales may copy again.
+  absl::flat_hash_set<uint64_t> left_out_;  // See Note [Shared weight].
   std::vector<Value> exits_;
   absl::flat_hash_map<uint64_t, uint32_t> exit_numbers_;
 };

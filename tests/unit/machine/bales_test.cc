@@ -1,6 +1,7 @@
 #include "machine/spill/bales.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include <random>
 
@@ -10,6 +11,12 @@
 
 namespace lazuli::machine {
 namespace {
+
+Descriptor file_in_memory(size_t bytes) {
+  Descriptor file(memfd_create("disk", 0));
+  LAZULI_CHECK(ftruncate(file.get(), static_cast<off_t>(bytes)) == 0);
+  return file;
+}
 
 class Baling : public testing::Test, private Host {
  protected:
@@ -26,13 +33,23 @@ class Baling : public testing::Test, private Host {
     return last;
   }
   void bale(size_t bale_bytes = 4096) { Baler(machine_).run({bale_bytes, SIZE_MAX}); }
+  void make_parcels() { Baler(machine_).run({.bale_bytes = 256, .most_loose_bytes = SIZE_MAX, .makes_parcels = true}); }
+  // Its numbers are those of a binary heap.
+  Value tree(int depth, uint64_t number = 1) {
+    if (depth == 0) return {};
+    return make(Kind::Constructor, number, tree(depth - 1, 2 * number), tree(depth - 1, 2 * number + 1));
+  }
+  Value look_up(Value root, uint64_t number) {
+    return number == 1 ? root : open(look_up(root, number / 2).pointer(number % 2));
+  }
   Value open(Value value) {
     while (is_spilled(value = follow(value))) bales_.open(value);
     return value;
   }
   [[nodiscard]] size_t live_bytes() const { return heap_.statistics().live_bytes; }
 
-  Machine machine_{{.heap = {.limit_bytes = size_t{8} << 20}}, *this};
+  Disk disk_{file_in_memory(size_t{64} << 20)};
+  Machine machine_{{.heap = {.limit_bytes = size_t{8} << 20}, .disk = &disk_}, *this};
   heap::Heap& heap_ = machine_.heap();
   Bales& bales_ = machine_.bales();
 
@@ -160,6 +177,23 @@ TEST_F(Baling, ListsOfTheSameBoxedNumbersLeaveLittleBehind) {
   }
 }
 
+TEST_F(Baling, SoDoSmallElementsThatShareLargeThings) {
+  for (const auto& [length, count] : {std::pair(2000U, 1U), {2000, 50}, {50'000, 1}, {50'000, 50}}) {
+    std::vector<Value> shared(count);
+    for (Value& thing : shared) thing = count == 1 ? heap_.make_bytes(std::string(20'000, 'x')) : list(30);
+    const Value array = heap_.allocate(Header::of_length(Kind::Array, length));
+    for (uint32_t i = 0; i < length; ++i) array.pointer(i) = make(Kind::Constructor, i, shared[i % count], {});
+    const heap::Handle root(heap_, make(Kind::Constructor, 0, array, {}));
+    bale();
+    EXPECT_LT(live_bytes(), 10'000) << length << " share " << count;
+    const Value back = open(root.get().pointer(0));
+    for (uint32_t i = 0; i < length; ++i) {
+      ASSERT_EQ(open(back.pointer(i)).raw(0), i);
+      ASSERT_EQ(open(open(back.pointer(i)).pointer(0)), open(open(back.pointer(i % count)).pointer(0)));
+    }
+  }
+}
+
 TEST_F(Baling, SoDoesADenseGraph) {
   std::minstd_rand random(1);
   std::vector<Value> objects(50'000);
@@ -171,6 +205,62 @@ TEST_F(Baling, SoDoesADenseGraph) {
   const heap::Handle root(heap_, objects[0]);
   bale();
   KNOWN_BUG(EXPECT_LT(live_bytes(), objects.size() * 32 / 2), "live_bytes");
+}
+
+TEST_F(Baling, ALookUpOpensOneParcelWhichThenWeighsNothing) {
+  const heap::Handle root(heap_, tree(15));
+  make_parcels();
+  EXPECT_LT(live_bytes(), (32 << 15) / 4);
+  const size_t weight_bytes = bales_.cellar().bytes();
+  EXPECT_EQ(look_up(root.get(), 20'000).raw(0), 20'000);
+  EXPECT_EQ(bales_.counters().opened_bytes, 15 * 32);
+  EXPECT_EQ(bales_.cellar().bytes(), weight_bytes - 15 * 32);
+}
+
+TEST_F(Baling, ClosingGapsGivesTheDiskBack) {
+  const heap::Handle root(heap_, tree(15));
+  make_parcels();
+  const auto taken_bytes = [&] { return disk_.allowance_bytes() - disk_.room_bytes(); };
+  const size_t before_bytes = taken_bytes();
+  for (uint64_t i = 0; i < 1024; ++i) look_up(root.get(), 2048 + i * 1265 % 2048);
+  heap_.collect(true);
+  const size_t weight_bytes = bales_.cellar().bytes();
+  ASSERT_EQ(taken_bytes(), before_bytes);
+  bales_.close_gaps(SIZE_MAX);
+  EXPECT_LT(taken_bytes(), before_bytes / 10 * 6);
+  EXPECT_EQ(bales_.cellar().bytes(), weight_bytes);
+  heap_.collect(true);
+  for (uint64_t number = 1; number < 1 << 15; ++number) ASSERT_EQ(look_up(root.get(), number).raw(0), number);
+}
+
+TEST_F(Baling, ParcelsThatPointToEachOtherKeepOneOfEachThunk) {
+  constexpr size_t kCount = 8191;
+  std::minstd_rand random(1);
+  std::vector<Value> objects(2 * kCount + 2);
+  std::vector<size_t> others(kCount + 1);
+  for (size_t i = kCount; i > 0; --i) objects[i] = make(Kind::Thunk, i, objects[2 * i], objects[2 * i + 1]);
+  for (size_t i = kCount; i > kCount / 2; i -= 7) objects[i].pointer(0) = objects[others[i] = 1 + random() % kCount];
+  const heap::Handle root(heap_, objects[1]);
+  for (int round = 0; round < 30; ++round) {
+    make_parcels();
+    for (int look = 0; look < 100; ++look) {
+      const size_t number = kCount - 7 * (random() % (kCount / 14));
+      const Value other = open(look_up(root.get(), number).pointer(0));
+      ASSERT_EQ(other, look_up(root.get(), others[number]));
+      ASSERT_EQ(other.raw(0), others[number]);
+    }
+    bales_.close_gaps(round % 3 == 0 ? SIZE_MAX : 0);
+  }
+}
+
+TEST_F(Baling, AnOpenedParcelKeepsNothingAlive) {
+  const heap::Handle root(heap_, tree(6));
+  look_up(root.get(), 32).pointer(0) = heap_.make_bytes(std::string(100'000, 'x'));
+  make_parcels();
+  look_up(root.get(), 32).pointer(0) = {};
+  heap_.collect(true);
+  EXPECT_GT(bales_.size(), 0);
+  EXPECT_LT(bales_.cellar().bytes(), 10'000);
 }
 
 TEST_F(Baling, ACycleThroughBalesIsFreed) {
