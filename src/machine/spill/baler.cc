@@ -111,7 +111,6 @@ void Baler::keep(Value object) {
 void Baler::run(const BalingPlan& plan, bool (*may_leave)(Header, size_t)) noexcept {
   plan_ = plan;
   plan_.bale_bytes = std::min(plan.bale_bytes, most_words_ * kWordBytes);
-  bales_.cellar().let_overdraw(plan.may_overdraw);
   first_number_ = number_ = bales_.add();
   for_each_mark([&](Value held) { *held.object() |= kStays; });
   for_each_mark([&](Value held) {
@@ -127,7 +126,6 @@ void Baler::run(const BalingPlan& plan, bool (*may_leave)(Header, size_t)) noexc
   });
   for (; words_ + parcels_.words() > 0; settle_all()) words_ > 0 ? close_parcel() : close();
   for_each_mark([&](Value held) { *held.object() &= ~(kStays | kCopies); });
-  bales_.cellar().let_overdraw(false);
   bales_.counters().baled_bytes += moved_bytes_;
   if (moved_bytes_ > 0) heap_.collect(true);
 }
@@ -168,7 +166,8 @@ void Baler::settle(Value& field, bool is_small) {
       moved_bytes_ += header.byte_count();
     } else if (!has_stopped_ && is_long_array(header) && (plan_.takes_thunks || !is_lazy(value))) {
       take_in_slices(value);
-    } else if (const bool is_heavy = !has_stopped_ && !is_small && weighs(value, kLeastWords); is_heavy && !is_fork(value)) {
+    } else if (const bool is_heavy = !has_stopped_ && !is_small && weighs(value, kLeastWords);
+               is_heavy && !is_fork(value)) {
       take(value, /*is_known_light=*/false);
     } else {
       kept_bytes_ += can_move(value) ? header.words() * kWordBytes : 0;
@@ -230,7 +229,8 @@ bool Baler::is_light(Value value, size_t words) {
   absl::InlinedVector<uint64_t, kTrailingWords> counted;
   const bool is_heavy = weighs(value, words, [&](Value next) -> size_t {
     const size_t weight = movable_words(next);
-    if (weight == 0 || goes_alone(header_of(next)) || (next != value && left_out_.contains(next.bits))) return 0;
+    if (weight == 0 || goes_alone(header_of(next)) || (next != value && left_out_.contains(next.bits)))
+      return 0;
     counted.push_back(next.bits);
     return weight;
   });
@@ -245,8 +245,12 @@ bool Baler::is_fork(Value value) {
   if (!plan_.makes_parcels || kept_bytes_ > heap_.limit_bytes() / kLimitPerForks) return false;
   const size_t words = std::min(plan_.bale_bytes / kWordBytes, kMostWeighedWords);
   const auto is_branch = [&](Value field) {
-    return weighs(field, words, [&](Value next) { return header_of(next) == kBaleEntry ? words : movable_words(next); });
+    return weighs(field, words,
+                  [&](Value next) { return header_of(next) == kBaleEntry ? words : movable_words(next); });
   };
+  for (const Value field : fields_of(value)) {
+    if (!is_literal(field)) __builtin_prefetch(field.object());
+  }
   int branches = 0;
   return std::ranges::any_of(std::views::reverse(fields_of(value)),
                              [&](Value field) { return is_branch(field) && ++branches == 2; });

@@ -127,8 +127,8 @@ class Baler {
   heap::Region body_;
   std::vector<char> packed_;
   size_t words_ = 0;
-  std::vector<uint32_t> pending_;  // Offsets of fields that still hold their Values.
-  std::vector<Value> leaves_;      // Those that later bales may copy again.
+  std::vector<uint32_t> pending_;           // Offsets of fields that still hold their Values.
+  std::vector<Value> leaves_;               // Those that later bales may copy again.
   absl::flat_hash_set<uint64_t> left_out_;  // See Note [Shared weight].
   std::vector<Value> exits_;
   absl::flat_hash_map<uint64_t, uint32_t> exit_numbers_;

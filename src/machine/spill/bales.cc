@@ -130,7 +130,8 @@ void Bales::open(Bale& bale, const Parcel& parcel) {
   rebuild({words.data(), parcel.words}, parcel.exits);
   std::ranges::fill(parcel.exits, Value{});
   for (const Value entry : bale.entries) {
-    if (is_inside(entry)) machine_.resolve(entry, {words[spot_of(entry).offset_words() - parcel.offset_words]});
+    if (is_inside(entry))
+      machine_.resolve(entry, {words[spot_of(entry).offset_words() - parcel.offset_words]});
   }
   std::erase_if(bale.entries, is_inside);
 }
@@ -157,7 +158,8 @@ bool Bales::note_opening(Numbered opened, size_t bytes) {
   size_t before_bytes = 0;
   for (auto near = opened == bales_.begin() ? opened : std::prev(opened);
        near != bales_.end() && near->first <= number + 1; ++near) {
-    if (near->first + 1 >= number) before_bytes = std::max(before_bytes, run_bytes(near->second, late_openings));
+    if (near->first + 1 >= number)
+      before_bytes = std::max(before_bytes, run_bytes(near->second, late_openings));
   }
   bale.run_bytes = before_bytes + bytes;
   bale.opened_at = ++openings_;
@@ -261,7 +263,8 @@ std::vector<std::pair<double, uint64_t>> Bales::emptiest_first() {
     const Cellar::Lot* lot = lot_on_disk(bale);
     if (lot == nullptr || lot->weight_bytes() == bale.bytes) continue;
     found.emplace_back(
-        bale.bytes == 0 ? 0 : static_cast<double>(lot->weight_bytes()) / static_cast<double>(bale.bytes), number);
+        bale.bytes == 0 ? 0 : static_cast<double>(lot->weight_bytes()) / static_cast<double>(bale.bytes),
+        number);
   }
   std::ranges::sort(found);
   return found;
@@ -270,6 +273,7 @@ std::vector<std::pair<double, uint64_t>> Bales::emptiest_first() {
 void Bales::close_gaps(size_t wanted_bytes) {
   constexpr double kLeastShare = 0.4;
   const Disk& disk = cellar_.disk();
+  const bool might_overdraw = cellar_.let_overdraw(true);  // It adds no weight.
   ParcelWriter out;
   uint64_t to = 0;
   const auto finish = [&] {
@@ -290,7 +294,8 @@ void Bales::close_gaps(size_t wanted_bytes) {
     if ((bale.bytes = parcels.words() * heap::kWordBytes) == lot.weight_bytes()) continue;
     std::vector<Value> entries = std::exchange(bale.entries, {});
     while (const std::optional<Parcel> parcel = parcels.next()) {
-      const auto inside = std::ranges::partition(entries, [&](Value entry) { return !parcel->has(spot_of(entry)); });
+      const auto inside =
+          std::ranges::partition(entries, [&](Value entry) { return !parcel->has(spot_of(entry)); });
       if (inside.empty()) continue;
       if (out.words() == 0) to = add();
       for (const Value entry : inside) {
@@ -305,6 +310,7 @@ void Bales::close_gaps(size_t wanted_bytes) {
     cellar_.drop(lot.receipt().raw(0));
   }
   if (out.words() > 0) finish();
+  cellar_.let_overdraw(might_overdraw);
 }
 
 void Bales::adopt(std::span<Value> entries) {

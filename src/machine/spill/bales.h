@@ -42,8 +42,8 @@ class Bales : private heap::Roots {
   // Roughly, all that it takes to keep track of the bales, in the heap or not.
   [[nodiscard]] size_t table_bytes() const;
 
-  // Resolves an entry, with all the others of its parcel, or a receipt: to a Failure, if the bytes are lost. If
-  // they are on another node, it gives the Remote that must be resolved first.
+  // Resolves an entry, with all the others of its parcel, or a receipt: to a Failure, if the bytes are lost.
+  // If they are on another node, it gives the Remote that must be resolved first.
   std::optional<Value> open(Value spilled);
   // What a receipt would be resolved to.
   Value read(Value receipt);
@@ -51,8 +51,8 @@ class Bales : private heap::Roots {
   bool peek(Value remote, std::vector<uint64_t>& words);
   // The bodies that a reader who has come to this entry will probably need next, within `most_bytes`.
   std::vector<Value> bodies_ahead(Value entry, size_t most_bytes);
-  // Enough entries to open some bales that have lost one. Their garbage, and all that it leads to, stays until
-  // they are opened.
+  // Enough entries to open some bales that have lost one. Their garbage, and all that it leads to, stays
+  // until they are opened.
   std::vector<Value> stale_entries(size_t most_bytes);
   // Rewrites bales that are mostly gaps, and then others, until gaps do not keep so many bytes off the disk.
   void close_gaps(size_t wanted_bytes);

@@ -1,7 +1,7 @@
 #include "machine/spill/cellar.h"
 
 #include <algorithm>
-#include <ranges>
+#include <functional>
 #include <utility>
 
 namespace lazuli::machine {
@@ -64,15 +64,17 @@ const Cellar::Lot* Cellar::numbered(uint64_t number) const {
 
 std::vector<uint64_t> Cellar::tidy() {
   std::vector<uint64_t> numbers;
-  for (auto& [number, lot] : std::views::reverse(lots_)) {
-    if (lot.extent_) continue;
-    if (write(lot, lot.loose_)) {
-      loose_bytes_ -= lot.weight_bytes_;
-      resident_bytes_ -= std::exchange(lot.loose_, {}).size();
-    } else {
-      numbers.push_back(number);
-    }
+  for (const auto& [number, lot] : lots_) {
+    if (!lot.extent_) numbers.push_back(number);
   }
+  std::ranges::sort(numbers, std::greater{});
+  std::erase_if(numbers, [&](uint64_t number) {
+    Lot& lot = lots_.at(number);
+    if (!write(lot, lot.loose_)) return false;
+    loose_bytes_ -= lot.weight_bytes_;
+    resident_bytes_ -= std::exchange(lot.loose_, {}).size();
+    return true;
+  });
   return numbers;
 }
 

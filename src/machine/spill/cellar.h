@@ -5,12 +5,14 @@
 // is packed.
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <atomic>
 #include <cstdint>
-#include <map>
 #include <mutex>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/disk.h"
@@ -57,8 +59,9 @@ class Cellar {
   std::vector<uint64_t> tidy();
   // Null if it has gone. It takes no lock, so a forked child may call it.
   [[nodiscard]] const Lot* numbered(uint64_t number) const;
-  // Meanwhile only the bytes on the disk must be within its allowance, and not their weight.
-  void let_overdraw(bool may_overdraw) { may_overdraw_ = may_overdraw; }
+  // Meanwhile only the bytes on the disk must be within its allowance, and not their weight. Gives the former
+  // state.
+  bool let_overdraw(bool may_overdraw) { return std::exchange(may_overdraw_, may_overdraw); }
   // Its receipt has been resolved.
   void drop(uint64_t number);
   void sweep(const heap::Collector& collector);
@@ -85,7 +88,7 @@ class Cellar {
   std::atomic<size_t> resident_bytes_ = 0;
   std::atomic<uint64_t> written_bytes_ = 0;
   std::mutex mutex_;  // For the rest.
-  std::map<uint64_t, Lot> lots_;
+  absl::node_hash_map<uint64_t, Lot> lots_;
   uint64_t last_number_ = 0;
 };
 

@@ -40,7 +40,6 @@ struct BalingPlan {
   size_t most_loose_bytes = 0;  // It stops once the loose lots really take more memory.
   bool takes_thunks = true;
   bool makes_parcels = false;  // `bale_bytes` is then the size of those.
-  bool may_overdraw = false;
 };
 
 namespace bale {

@@ -70,8 +70,9 @@ bool MemoryGuard::is_overfull(size_t limit_bytes) const {
   return used_bytes() > limit_bytes || machine_.heap().statistics().live_bytes + step_bytes > limit_bytes;
 }
 
-// Bales for other nodes need room in memory until they have gone.
+// Bales for other nodes need room in memory until they have gone. Parcels stay on this one.
 size_t MemoryGuard::round_bytes(size_t limit_bytes) const {
+  if (spiller_.makes_parcels()) return limit_bytes / 16 * 15;
   return limit_bytes / 16 * (spiller_.has_disk_for(limit_bytes / 2) ? 14 : 13);
 }
 

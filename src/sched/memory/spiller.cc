@@ -54,8 +54,8 @@ bool Spiller::fits_here(size_t used_bytes) const {
          limit_bytes + bales.cellar().disk().allowance_bytes() + excused_bytes;
 }
 
-// A scan wants large bales, whose entries cost least. Look-ups want small ones, and then parcels, of a size at
-// which their entries and forks take about a third of the limit.
+// A scan wants large bales, whose entries cost least. Look-ups want small ones, and then parcels, of a size
+// at which their entries and forks take about a third of the limit.
 machine::BalingPlan Spiller::plan(size_t used_bytes, size_t spare_bytes) {
   constexpr size_t kLeastBytes = size_t{15} << 9;  // With what goes along, it packs into a block of the disk.
   constexpr size_t kUsualBytes = size_t{112} << 10;  // One that comes back from another node dies young.
@@ -77,17 +77,18 @@ machine::BalingPlan Spiller::plan(size_t used_bytes, size_t spare_bytes) {
   const size_t bytes = std::min(bale_bytes_, most_bytes);
   bale_bytes_ = std::clamp(is_scattered && !is_dear ? bytes / 8 : 2 * bytes, kLeastBytes, most_bytes);
 
-  const size_t parcel_bytes = std::max(
-      kLeastParcelBytes, kLimitPerParcel * (used_bytes + bales.cellar().disk_bytes()) / limit_bytes);
+  const size_t parcel_bytes =
+      std::max(kLeastParcelBytes, kLimitPerParcel * (used_bytes + bales.cellar().disk_bytes()) / limit_bytes);
   // Only a bale on this node's disk opens in part.
   const bool fits = fits_here(used_bytes);
-  makes_parcels_ = scattered_rounds_ >= (has_made_parcels_ ? 1 : 2) && !is_dear && parcel_bytes < kLeastBytes / 4 && fits && fetched < opened / 4;
+  makes_parcels_ = scattered_rounds_ >= (has_made_parcels_ ? 1 : 2) && !is_dear &&
+                   parcel_bytes < kLeastBytes / 4 && fits && fetched < opened / 4;
   has_made_parcels_ = has_made_parcels_ || makes_parcels_;
+  bales.cellar().let_overdraw(has_made_parcels_ && fits);
   return {.bale_bytes = makes_parcels_ ? parcel_bytes : bale_bytes_,
           .most_loose_bytes = may_recruit_ || !candidates_.empty() ? spare_bytes : 0,
           .takes_thunks = takes_thunks_,
-          .makes_parcels = makes_parcels_,
-          .may_overdraw = has_made_parcels_ && fits};
+          .makes_parcels = makes_parcels_};
 }
 
 void Spiller::spill(size_t spare_bytes, bool keeps_copies, Measure measure, Time now) {
@@ -105,20 +106,23 @@ void Spiller::spill(size_t spare_bytes, bool keeps_copies, Measure measure, Time
     if (!used_bytes) return std::nullopt;
     before_bytes = heap.statistics().live_bytes;
     refusals_ = bales.cellar().disk().refusals();
+    made = plan(*used_bytes, spare_bytes);
     bales.cellar().tidy();
-    return made = plan(*used_bytes, spare_bytes);
+    return made;
   });
   if (before_bytes == 0) return;
   was_cut_short_ = bales.cellar().resident_bytes() > spare_bytes;
   has_held_back_ = makes_parcels_ || (was_cut_short_ && bales.cellar().disk().frozen_bytes() > 0);
-  spdlog::debug("bales of {} bytes took a heap from {} to {}, and leave {} loose", made.bale_bytes, before_bytes,
-                heap.statistics().live_bytes, bales.cellar().loose_bytes());
-  // The first collection could not know which chunks would be left nearly empty.
+  spdlog::debug("bales of {} bytes took a heap from {} to {}, and leave {} loose", made.bale_bytes,
+                before_bytes, heap.statistics().live_bytes, bales.cellar().loose_bytes());
+  // The first collection could not know which chunks would be left nearly empty. Forks are too many to copy
+  // again.
   const uint64_t collections = heap.statistics().major_collections;
   const auto all_bytes = [&] { return bales.cellar().bytes() + heap.statistics().live_bytes; };
   const size_t kept_bytes = all_bytes();
   if (!keeps_copies) global_heap_.shed();
-  if (heap.statistics().major_collections == collections && heap.statistics().live_bytes < before_bytes / 2)
+  if (heap.statistics().major_collections == collections && heap.statistics().live_bytes < before_bytes / 2 &&
+      !makes_parcels_)
     machine_.heap().collect(true);
   was_mostly_copies_ = kept_bytes > all_bytes() + before_bytes / 4;
   deposit(/*insists=*/false, now);

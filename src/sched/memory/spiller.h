@@ -3,8 +3,8 @@
 //
 // Note [Overdrafts]
 // A job that nearly fills both memory and disk has little room to read into, and look-ups would bring a round
-// every moment. But data takes less on the disk than it weighs. So once a run has made parcels, and for as long
-// as all its data would fit memory and disk together, a round may put more weight there than is allowed.
+// every moment. But data takes less on the disk than it weighs. So once a run has made parcels, and for as
+// long as all its data would fit memory and disk together, a round may put more weight there than is allowed.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -44,6 +44,7 @@ class Spiller {
   void spill(size_t spare_bytes, bool keeps_copies, Measure measure, Time now);
   // Whether another round could free more than the last: that kept forks, or a snapshot kept room from it.
   bool take_held_back() { return std::exchange(has_held_back_, false); }
+  [[nodiscard]] bool makes_parcels() const { return makes_parcels_; }
   // Whether much has come back since the last round.
   [[nodiscard]] bool is_reading() const;
   // Whether the last round stopped for want of spare memory, and all that it made has since gone.

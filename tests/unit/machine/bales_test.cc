@@ -33,7 +33,9 @@ class Baling : public testing::Test, private Host {
     return last;
   }
   void bale(size_t bale_bytes = 4096) { Baler(machine_).run({bale_bytes, SIZE_MAX}); }
-  void make_parcels() { Baler(machine_).run({.bale_bytes = 256, .most_loose_bytes = SIZE_MAX, .makes_parcels = true}); }
+  void make_parcels() {
+    Baler(machine_).run({.bale_bytes = 256, .most_loose_bytes = SIZE_MAX, .makes_parcels = true});
+  }
   // Its numbers are those of a binary heap.
   Value tree(int depth, uint64_t number = 1) {
     if (depth == 0) return {};
@@ -182,7 +184,8 @@ TEST_F(Baling, SoDoSmallElementsThatShareLargeThings) {
     std::vector<Value> shared(count);
     for (Value& thing : shared) thing = count == 1 ? heap_.make_bytes(std::string(20'000, 'x')) : list(30);
     const Value array = heap_.allocate(Header::of_length(Kind::Array, length));
-    for (uint32_t i = 0; i < length; ++i) array.pointer(i) = make(Kind::Constructor, i, shared[i % count], {});
+    for (uint32_t i = 0; i < length; ++i)
+      array.pointer(i) = make(Kind::Constructor, i, shared[i % count], {});
     const heap::Handle root(heap_, make(Kind::Constructor, 0, array, {}));
     bale();
     EXPECT_LT(live_bytes(), 10'000) << length << " share " << count;
@@ -239,7 +242,8 @@ TEST_F(Baling, ParcelsThatPointToEachOtherKeepOneOfEachThunk) {
   std::vector<Value> objects(2 * kCount + 2);
   std::vector<size_t> others(kCount + 1);
   for (size_t i = kCount; i > 0; --i) objects[i] = make(Kind::Thunk, i, objects[2 * i], objects[2 * i + 1]);
-  for (size_t i = kCount; i > kCount / 2; i -= 7) objects[i].pointer(0) = objects[others[i] = 1 + random() % kCount];
+  for (size_t i = kCount; i > kCount / 2; i -= 7)
+    objects[i].pointer(0) = objects[others[i] = 1 + random() % kCount];
   const heap::Handle root(heap_, objects[1]);
   for (int round = 0; round < 30; ++round) {
     make_parcels();
