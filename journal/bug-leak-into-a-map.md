@@ -1,16 +1,30 @@
-# A leak into a map takes hours to fail
+# A leak into a map took hours to fail
 
-**Open.** Cases: promise-9 and K16. Found by the tester of the promises, a model.
+Cases: promise-9 and K16. Found by the tester of the promises, a model. **Mended for one node's own disk, and open beyond that.**
 
-**Cause.** A job may fail only once its live data has passed its memory and its disk: until then, nothing tells a leak from a job that is about to stop. Once the map is spilled, each insertion opens about two bales, which are then traced and written again.
-A node of 128M needs about four million of those, at about 0.1 ms each. The case allows 100 s.
+**Cause.** A job may fail only once its live data has passed its memory and its disk: until then, nothing tells a leak from a job that is about to stop. Once the map was spilled, each insertion opened about two bales, which were then traced and written again.
+A node of 128M needs about five million insertions, and each took 0.1 ms. The case allows 100 s.
 
-| Tried | Result |
+**Fix.** Figures are single runs of the case's program on a crowded machine, where `eval` with the same 384M takes 27 to over 60 s.
+
+| Change | Result |
 | --- | --- |
-| [Giving up](spilling.md) a heap that grows while it is read in no order | It failed jobs that fit, and was removed |
-| A profile of the case's loop | No function has over 11%. Tracing, rebuilding, copying and packing share the time |
-| Bales of a half and a quarter of the least size, for a map of 21 MB on a simulated node of 16 MiB | 764 and 546 MB spilled, against 1,337. That is too little gain, and each bale takes a block of 4 KiB, so the disk would hold less than it allows |
+| Before | 12.6 GB spilled in 60 s |
+| Note [Parcels]: a bale opens in part | 270 MB live after 85 s. The tree's top came back in each round |
+| Note [Forks]: the top stays | 300 MB after 55 s. Then the disk was full, and each round gained less: 350 MB after 110 s |
+| Note [Overdrafts]: room to read into until the end | It fails for memory, after about three times `eval`'s time |
 
-**What a fix needs.** An insertion must cost its path and not its bales: a tree on the disk whose lower levels have no entries in the heap, or bales that open in part. Even at 15 µs each, a node of 16 GB would take two hours.
+| What failed | Why |
+| --- | --- |
+| [Giving up](spilling.md) a heap that grows while it is read in no order | It failed jobs that fit |
+| Smaller bales | Each takes a block of 4 KiB, and 400 bytes of memory |
+| Going back to whole bales when the tables were large, or the job no longer fitted | The tables shrank, so it fitted again, and crawled |
 
-**Test.** `Spilling.ALeakIntoAMapFailsLongBeforeItFillsItsAllowance` is expected to fail.
+**Still open.** The case's verdict depends on the machine's load: it needs one on which `eval` takes under about 30 s. A bale on another node comes back whole, so a leak that goes on to its peers is as slow there as before,
+and so is one of over twelve times the node's memory. Nothing was tried for those. On a large node even `eval`'s pace means over an hour, which no rule can shorten without failing jobs that fit.
+
+**Cost.** Forks and entries take up to half of the memory of a job that reads in no order. Such a job can hold somewhat more than memory and disk together, and a snapshot of that may then fit no node.
+Old snapshots' bales are read as bales of one parcel.
+
+**Tests.** `Spilling.ALeakIntoAMapFailsAfterMovingLittleForEachEntry` moves 216 MB, or about 1.1 kB an entry. It replaces a test that wanted a failure long before the allowance was filled.
+Also `Spilling.AMapThatStopsJustShort*`, `Baling.*Parcel*` and `Baling.ClosingGaps*`. The simulator's chores make parcels. `Spilling.SoDoesOneThatGoesOnToAnotherNode` is expected to fail.

@@ -119,7 +119,14 @@ TEST_F(Spilling, ALeakIntoAMapFailsAfterMovingLittleForEachEntry) {
   start(1, 8 * kMiB, {"leak", "1000000000", "0"});
   ASSERT_EQ(find_root_after(size_t{190'000} * 2500), nullptr);
   EXPECT_THAT(cluster_->answer().error, HasSubstr("--node-disk allows 8 MiB"));
-  printf("XX %f\n", counter("spilled_bytes"));
+}
+
+// About 110,000 entries fit.
+TEST_F(Spilling, SoDoesOneThatGoesOnToAnotherNode) {
+  slice_ = 5us;
+  start(2, 3 * kMiB / 2, {"leak", "1000000000", "0"});
+  const bool has_ended = find_root_after(size_t{110'000} * 2500) == nullptr;
+  KNOWN_BUG(EXPECT_TRUE(has_ended), "has_ended");
 }
 
 TEST_F(Spilling, AMapThatStopsJustShortOfItsAllowanceDoesNot) {

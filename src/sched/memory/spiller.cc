@@ -69,7 +69,7 @@ machine::BalingPlan Spiller::plan(size_t used_bytes, size_t spare_bytes) {
   const uint64_t scanned = counters.scanned_bytes - std::exchange(scanned_bytes_, counters.scanned_bytes);
   const uint64_t fetched = counters.fetched_bytes - std::exchange(fetched_bytes_, counters.fetched_bytes);
   const size_t limit_bytes = machine_.heap().limit_bytes();
-  const bool is_dear = bales.table_bytes() > limit_bytes / (has_made_parcels_ ? 4 : 8);
+  const bool is_dear = bales.table_bytes() > limit_bytes / 8;
   const size_t most_bytes =
       std::clamp(limit_bytes / kLimitParts, kLeastBytes, is_dear ? kMostBytes : kUsualBytes);
   const bool is_scattered = opened > limit_bytes / 8 && scanned < opened / 4;
@@ -81,8 +81,9 @@ machine::BalingPlan Spiller::plan(size_t used_bytes, size_t spare_bytes) {
       std::max(kLeastParcelBytes, kLimitPerParcel * (used_bytes + bales.cellar().disk_bytes()) / limit_bytes);
   // Only a bale on this node's disk opens in part.
   const bool fits = fits_here(used_bytes);
-  makes_parcels_ = scattered_rounds_ >= (has_made_parcels_ ? 1 : 2) && !is_dear &&
-                   parcel_bytes < kLeastBytes / 4 && fits && fetched < opened / 4;
+  const bool stays_here = (fits || candidates_.empty()) && fetched < opened / 4;
+  makes_parcels_ = scattered_rounds_ >= (has_made_parcels_ ? 1 : 2) && stays_here &&
+                   parcel_bytes < kLeastBytes / 4 && bales.table_bytes() < limit_bytes / 2;
   has_made_parcels_ = has_made_parcels_ || makes_parcels_;
   bales.cellar().let_overdraw(has_made_parcels_ && fits);
   return {.bale_bytes = makes_parcels_ ? parcel_bytes : bale_bytes_,
