@@ -17,6 +17,8 @@ A pushed package with the name of one that the library follows must have the sam
 | Define `MIN_VERSION_foo`, and set flags, from the newest push | A text is preprocessed once, and its imports move on. Both stay refused |
 | Let a module with no recorded version meet any bound | That is the bug, for every package that an earlier release stored |
 
+**Checked** against `cabal build --dry-run` on 19 ranges: both refused the same 11.
+
 **Cost.** A package with bounds that exclude the library's versions must be edited. One with a bound on a package from an earlier release needs that pushed again.
 A job reads one more record for each import that has moved, once for each importing push.
 
