@@ -1,6 +1,6 @@
-# A leak into a map took hours to fail
+# A leak into a map takes long to fail
 
-Cases: promise-9 and K16. Found by the tester of the promises, a model. **Mended for one node's own disk, and open beyond that.**
+Cases: promise-9 and K16. Found by the tester of the promises, a model. **Open:** it is several times quicker on one node, but the case still fails.
 
 **Cause.** A job may fail only once its live data has passed its memory and its disk: until then, nothing tells a leak from a job that is about to stop. Once the map was spilled, each insertion opened about two bales, which were then traced and written again.
 A node of 128M needs about five million insertions, and each took 0.1 ms. The case allows 100 s.
@@ -12,7 +12,7 @@ A node of 128M needs about five million insertions, and each took 0.1 ms. The ca
 | Before | 12.6 GB spilled in 60 s |
 | Note [Parcels]: a bale opens in part | 270 MB live after 85 s. The tree's top came back in each round |
 | Note [Forks]: the top stays | 300 MB after 55 s. Then the disk was full, and each round gained less: 350 MB after 110 s |
-| Note [Overdrafts]: room to read into until the end | It fails for memory, after about three times `eval`'s time |
+| Note [Overdrafts]: room to read into until the end | One run of the case failed for memory after 99.6 s. Three later ones ran out of time |
 
 | What failed | Why |
 | --- | --- |
@@ -20,7 +20,7 @@ A node of 128M needs about five million insertions, and each took 0.1 ms. The ca
 | Smaller bales | Each takes a block of 4 KiB, and 400 bytes of memory |
 | Going back to whole bales when the tables were large, or the job no longer fitted | The tables shrank, so it fitted again, and crawled |
 
-**Still open.** The case's verdict depends on the machine's load: it needs one on which `eval` takes under about 30 s. A bale on another node comes back whole, so a leak that goes on to its peers is as slow there as before,
+**Still open.** An insertion takes 20 to 30 µs, and the case needs under 20. It was not run on an idle machine. A bale on another node comes back whole, so a leak that goes on to its peers is as slow there as before,
 and so is one of over twelve times the node's memory. Nothing was tried for those. On a large node even `eval`'s pace means over an hour, which no rule can shorten without failing jobs that fit.
 
 **Cost.** Forks and entries take up to half of the memory of a job that reads in no order. Such a job can hold somewhat more than memory and disk together, and a snapshot of that may then fit no node.
