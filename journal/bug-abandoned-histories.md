@@ -17,6 +17,8 @@ Cases: audit-1 and audit-2. Found by the store's tester, a model.
 **What remains, with no test.** A folder that is empty or has lost its note fits any history, so a second loss at once can carry such records in. So can a restart of all three beside a copy of a later generation, if nothing else was stored since the restore.
 The name changes only once all three have room for all records. A node's tombstone can still meet a submission in the moment between its check and its write.
 
+A node still repeats a confirmed deletion of a job that a restore has brought back, since that cannot be told from two lost disks. The manual says how to prevent it.
+
 **Cost.** Two writes of each note after a common start. An old copy with records of its own needs both peers. After two disks were lost and the cluster has gone on, one replica's backup no longer brings results back.
 
 **Tests.** `Histories.*`, `Witnesses.ALateNodeNeitherDeletes*`.

@@ -9,6 +9,7 @@ Cases: K4, K5, and record-3, which the tester of clients' records, a model, foun
 | So was any, past 8 MiB of copies or after the node's restart, and with no warning for older folders (K5) | They were in memory | They are in files, in a folder for each cluster |
 | So was any while the third replica was full, or had only just gone silent (record-3) | It counted as up | The replica reads whether all three hold the outcome |
 | So was one with chunks while the third had room only for small records (handover-7, found by the tester of these fixes, a model) | It held the outcome | The copy is made, and kept, while any disk is that full |
+| So was one while the third was behind (audit-3, found by the store's tester, a model) | Likewise | The copy is made, and kept, until all three hold each of its records. That takes two more reads for each outcome |
 
 **What remains, and why no fix can work.** With one replica away, a write is acknowledged, as promised. Let its two disks go, and the folders of all nodes, which may be emptied at any time. All that is left is then
 what a history without the write leaves, so the store can neither have it nor know of it. Likewise a deletion that no surviving node has heard of is undone.

@@ -32,6 +32,18 @@ void require_all_that_replicas_hold(View view) {
   view.require_certain();
 }
 
+// One that is behind gets a job's outcome before the rest. Call it only if all three have just answered.
+Task<bool> all_hold(Quorum& quorum, std::set<std::string> keys) {
+  Request request;
+  request.mutable_read()->mutable_keys()->Assign(keys.begin(), keys.end());
+  request.mutable_read()->set_wants_summaries(true);
+  for (size_t replica = 0; replica < kReplicas; ++replica) {
+    const Reply reply = co_await quorum.call(replica, request);
+    if (reply.records_size() != std::ssize(keys)) co_return false;
+  }
+  co_return true;
+}
+
 size_t holders_of(const Record& record, const View& view) {
   return std::ranges::count_if(view.held, [&](const std::vector<Record>& held) {
     return std::ranges::any_of(
@@ -55,11 +67,15 @@ Task<bool> WitnessService::is_on_all(std::string key) {
 
 Task<Reply> WitnessService::copy_of(Hash job) {
   Reply reply;
-  if (co_await is_on_all(key_of(Kind::kOutcome, job))) co_return reply;
+  const bool is_outcome_on_all = co_await is_on_all(key_of(Kind::kOutcome, job));
   const JobView seen = co_await read_job(quorum_, job);
   if (!seen.job || !seen.outcome) co_return reply;
+  const std::vector<std::string> parts = bulky_keys(*seen.job, seen.outcome->result());
+  std::set<std::string> rest(parts.begin(), parts.end());
+  rest.insert(key_of(Kind::kJob, job));
+  if (is_outcome_on_all && co_await all_hold(quorum_, rest)) co_return reply;
   // They are given back in this order, so that the job does not run again.
-  for (const std::string& key : bulky_keys(*seen.job, seen.outcome->result())) {
+  for (const std::string& key : parts) {
     if (std::optional<Record> record = ledger_.get(key)) {
       *reply.add_records() = std::move(*record);
       continue;
@@ -183,6 +199,7 @@ Task<Reply> WitnessService::hear_of_job(const Testimony& testimony) {
     }
     co_await quorum_.write(record);
   }
+  if (!reply.more() && !bulky.empty()) reply.set_more(!co_await all_hold(quorum_, bulky));
   co_return reply;
 }
 

@@ -319,5 +319,20 @@ TEST_F(Witnesses, ALateNodeNeitherDeletesNorEndsAJobThatWasSubmittedAfterTheRest
   EXPECT_TRUE(fs::is_empty(folder / "0"));
 }
 
+TEST_F(Witnesses, ACopyIsMadeAndKeptWhileTheThirdReplicaIsBehindWithChunks) {
+  const net::Address third = world.store.addresses()[2];
+  tap_requests(world, [&](const net::Address& receiver, const net::Message& message, const Request& request) {
+    return !(receiver == third && writes(request, 'C')) &&
+           !(message.from.address == third && request.has_copy());
+  });
+  const Toy toy{.text = "input", .output_bytes = 100'000, .input = toy_bytes("in", 100'000)};
+  const Hash job = save(toy);
+  world.network.run_for(5s);
+  lose_both_disks();
+  EXPECT_TRUE(world.result(job) == toy.output());
+  world.network.run_for(5s);
+  EXPECT_TRUE(fs::is_empty(folder / "0"));
+}
+
 }  // namespace
 }  // namespace lazuli::store
