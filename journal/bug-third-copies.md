@@ -13,7 +13,7 @@ Cases: K4, K5, and record-3, which the tester of clients' records, a model, foun
 
 **What remains, and why no fix can work.** With one replica away, a write is acknowledged, as promised. Let its two disks go, and the folders of all nodes, which may be emptied at any time. All that is left is then
 what a history without the write leaves, so the store can neither have it nor know of it. Likewise a deletion that no surviving node has heard of is undone.
-Stored data, pushes, and an input of over 4 MiB get no third copy. A node whose offer comes late leaves the job absent, or present, until then.
+Stored data, pushes, and an input of over 4 MiB get no third copy. A client may hear of a result a few milliseconds before its node has the copy. A node that [joins late](bug-answers-before-the-nodes.md) leaves the job absent, or present, until then.
 
 **Cost.** One more read for each outcome and each deletion, which no client waits for. While a replica is away, a file for each, and `delete` waits up to 1 s for a node that does not answer.
 

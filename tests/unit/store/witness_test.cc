@@ -262,6 +262,9 @@ TEST_F(Witnesses, NothingIsAnsweredUntilTheNodesHaveGivenAllBack) {
     revoke(revoked[each].user);
     saved.push_back(save());
   }
+  // A client may hear of a result before its node has the copy.
+  ASSERT_TRUE(world.network.run_until([&] { return fs::exists(folder / "0" / saved.back().hex()); },
+                                      world.network.now() + 100ms));
   for (const size_t replica : {0, 1}) {
     world.store.kill(replica);
     world.store.disk(replica).wipe();
