@@ -1,24 +1,28 @@
-# A backup of an abandoned history overwrote acknowledged data
+# A backup of an abandoned history overwrites acknowledged data
 
-Cases: audit-1 and audit-2. Found by the store's tester, a model.
+Cases: audit-1, which is **open**; audit-2, which is partly open; and history-1 and history-2, which an attempt caused. Found by the store's testers, models.
 
-**How it showed.** All three replicas were restored, and gave out numbers and ids again. One was then restored from a later backup: versions changed their bytes, and a saved job "has been deleted". A node's tombstone did the same to a later job with its `--id`.
+**How it shows.** All three replicas are restored, and give out numbers and ids again. One is then restored from a later backup: versions change their bytes, and a saved job "has been deleted". A node's tombstone did the same to a later job with its `--id` (audit-2).
 
-**Cause.** Nothing marked the fork.
+**Cause.** Nothing marks the fork.
 
-**Fix.** Note [Histories] in `src/store/records/lineage.h`. A node's offer names its job's witnesses, and is dropped if the job that has the id has others. That covers its copy of an outcome too.
+**Fix, for nodes.** A node's offer names its job's witnesses, and is dropped if the job that has the id has others. That covers its copy of an outcome too. A tombstone can still meet a submission in the moment between its check and its write.
+A node also still repeats a confirmed deletion of a job that a restore has brought back, since that cannot be told from two lost disks. The manual says how to prevent it.
+
+**What failed, for replicas** (af6d2f9d and 8738913a, undone). Whenever two replicas started at once, the history got a new name and a higher generation. A folder of a lower one that had records of its own was set aside. That mended audit-1, and caused two bugs:
+
+| Case | What happened |
+| --- | --- |
+| history-1 | Generations count starts, so the abandoned history could be the higher. A replica that was merely behind joined it, and the sound third one then set its own folder aside |
+| history-2 | Nothing recorded that one name descends from another. So the manual's restore of all three never served, if the cluster had restarted between their backups |
+
+The second needs only the documented steps, so it was the worse bug.
 
 | Not taken | Why |
 | --- | --- |
 | Refuse a folder with a decision that differs | It misses tombstones |
 | Order histories by the clock | One wrong clock could set sound folders aside |
-| Take a later generation's name whenever one has nothing to add | Built. An abandoned tombstone hides the job that would count as news, so sound replicas took it. A life that has been whole now never does |
 
-**What remains, with no test.** A folder that is empty or has lost its note fits any history, so a second loss at once can carry such records in. So can a restart of all three beside a copy of a later generation, if nothing else was stored since the restore.
-The name changes only once all three have room for all records. A node's tombstone can still meet a submission in the moment between its check and its write.
+**Left to try.** Keep each history's ancestors. Two folders then clash only if neither descends from the other, and the one that starts is refused, with nothing set aside.
 
-A node still repeats a confirmed deletion of a job that a restore has brought back, since that cannot be told from two lost disks. The manual says how to prevent it.
-
-**Cost.** Two writes of each note after a common start. An old copy with records of its own needs both peers. After two disks were lost and the cluster has gone on, one replica's backup no longer brings results back.
-
-**Tests.** `Histories.*`, `Witnesses.ALateNodeNeitherDeletes*`.
+**Tests.** `Witnesses.ALateNodeNeitherDeletes*`. `Histories.ABackupOfAnAbandonedOneChangesNothing` is expected to fail.

@@ -118,8 +118,6 @@ class Ledger {
   void take_name();
   // If its records were saved from a damaged file, sets them aside too, begins empty, and returns true.
   bool forgo_salvage();
-  // Sets the file aside, and saves nothing from it.
-  void begin_empty();
 
   // Without the format and the name. Every write takes it to the disk, once the folder has the name.
   [[nodiscard]] const DiskNote& note() const { return note_; }

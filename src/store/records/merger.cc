@@ -103,7 +103,6 @@ Task<> Merger::await_hearing() {
 
 void Merger::on_nodes_heard(uint64_t life) {
   heard_life_ = life;
-  lineage_.propose(life);
   hurry();
 }
 
@@ -140,7 +139,6 @@ void Merger::note_pull(size_t replica, bool complete) {
     debts_.clear();
     ledger_.on_merged();
     loss_alarm_.on_merged();
-    lineage_.on_whole();
   }
   if (ledger_.state() != Ledger::State::kSound) return;
 
@@ -278,10 +276,7 @@ Task<Reply> Merger::ask_for_page(size_t replica, const Cursor& cursor) {
   request.mutable_merge()->set_digest(bytes_of(ledger_.digest()));
   // If it became merged only now, what it had acknowledged before would come to count.
   request.mutable_merge()->set_is_retired(is_retired_ && is_merged(&Source::read_life));
-  const uint64_t life = ledger_.life();
-  Reply page = co_await ask(replica, std::move(request));
-  if (life == ledger_.life()) lineage_.hear(replica, page.note());
-  co_return page;
+  return ask(replica, std::move(request));
 }
 
 Task<> Merger::copy(size_t replica, std::vector<std::string> keys, const Standing& listed_in) {
@@ -319,7 +314,6 @@ Reply Merger::answer_merge(std::optional<size_t> asker, const Cursor& cursor) {
   if (asker && !cursor.is_retired()) ++sources_.at(*asker).pages_given;
   Reply page = ledger_.log_after(cursor);
   announcements_.tell(page);
-  lineage_.tell(*page.mutable_note());
   const DebtsHeld& held = cursor.debts_held();
   const std::vector<Record> debts =
       debts_.small(kPageDebts, held.life() == ledger_.life() ? held.through_key() : std::string());

@@ -43,7 +43,6 @@
 #include "store/records/announcements.h"
 #include "store/records/debts.h"
 #include "store/records/ledger.h"
-#include "store/records/lineage.h"
 #include "store/records/loss_alarm.h"
 #include "store/records/peers.h"
 #include "store/records/vetting.h"
@@ -183,7 +182,6 @@ class Merger {
   const Rule broken_;
   const std::function<void(const Record&)> on_left_out_;
   Debts debts_{ledger_};
-  Lineage lineage_{rpc_.executor(), peers_, vetting_, ledger_};
   Announcements announcements_{ledger_};
   std::array<Source, kReplicas> sources_;
   std::array<Shortcut, kReplicas> shortcuts_;

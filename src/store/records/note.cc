@@ -74,7 +74,6 @@ DiskNote note_on_opening(const std::string& stored, Opened opened, const DiskNot
   if (held.past() != DiskNote::REFILLING) note.set_past(found.past());
   note.set_birth(found.birth());
   note.set_era(found.era());
-  if (found.has_history()) *note.mutable_history() = found.history();
   if (found.has_usual()) *note.mutable_usual() = found.usual();
   note.set_usual_ms_ago(found.usual_ms_ago());
   *note.mutable_founders() = found.founders();

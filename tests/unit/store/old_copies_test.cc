@@ -1,4 +1,5 @@
 // Folders that are put back to older copies of themselves: see Note [Eras].
+#include "simulation/known_bug.h"
 #include "unit/store/data_world.h"
 
 namespace lazuli::store {
@@ -108,76 +109,19 @@ TEST(LossAlarm, AReplicaThatHasNotHeardItYetCanAcceptIt) {
   EXPECT_EQ(warnings(world), 0);
 }
 
-// See Note [Histories].
-class Histories : public testing::Test {
- protected:
-  // Returns the last backup of a history that had so many restarts of all three.
-  MemoryTable abandon(int restarts) {
-    world.network.run_for(2s);
-    const Copies backups = copy(world, {0, 1, 2});
-    world.wait(job = world.submit({.key = "k"}));
-    world.run(world.admin(), world.admin().session->remove(job));
-    for (int each = 0; each < restarts; ++each) world.restart_all();
-    world.network.run_for(1s);
-    const MemoryTable last = world.store.disk(0).table();
-    warnings_after_putting_back(world, backups);
-    world.wait(world.submit({.key = "k"}));
-    return last;
-  }
-  void put_back(const MemoryTable& table) {
-    world.store.kill(0);
-    world.store.disk(0).table() = table;
-    world.store.start(0);
-    world.network.run_for(5s);
-  }
-
-  DataWorld world{1, 1};
-  Hash job;
-};
-
-TEST_F(Histories, ABackupOfAnAbandonedOneIsSetAside) {
-  const MemoryTable abandoned = abandon(0);
-  put_back(abandoned);
-  EXPECT_TRUE(world.store.replica(0).merged());
-  EXPECT_EQ(world.result(job), Toy().output());
-  warnings_after_putting_back(world, {{1, abandoned}});
-  EXPECT_EQ(world.result(job), Toy().output());
-}
-
-TEST_F(Histories, OneThatSeemsNoOlderIsKeptApartUntilItIsEmptied) {
-  put_back(abandon(5));
-  EXPECT_FALSE(world.store.replica(0).serving());
-  EXPECT_EQ(world.result(job), Toy().output());
-  put_back({});
-  EXPECT_TRUE(world.store.replica(0).merged());
-  EXPECT_EQ(world.result(job), Toy().output());
-}
-
-TEST_F(Histories, AnOldCopyOfTheSameOneNeedsOnlyOnePeer) {
-  world.wait(world.submit({}));
-  const MemoryTable old = world.store.disk(0).table();
-  for (int each = 0; each < 3; ++each) world.restart_all();
-  world.store.kill(2);
-  put_back(old);
-  EXPECT_TRUE(world.store.replica(0).serving());
-}
-
-TEST_F(Histories, NoCrashMakesASoundFolderSeemOld) {
-  for (size_t turn = 0; turn < 150; ++turn) {
-    for (size_t replica = 0; replica < kReplicas; ++replica) world.store.kill(replica);
-    for (size_t replica = 0; replica < kReplicas; ++replica) world.store.start(replica);
-    const size_t victim = turn % kReplicas;
-    world.store.disk(victim).max_sync_time = 600ms;
-    world.network.run_for(turn * 17ms);
-    world.store.kill(victim);
-    world.store.disk(victim).max_sync_time = 1ms;
-    const Record lone = tombstone(Hash::of(std::to_string(turn)));
-    merge_into(world.store.disk(victim).table(), lone);
-    world.network.run_for(2s);
-    world.store.start(victim);
-    world.network.run_for(3s);
-    ASSERT_TRUE(world.store.disk((victim + 1) % kReplicas).table().summary(lone.key())) << turn;
-  }
+TEST(Histories, ABackupOfAnAbandonedOneChangesNothing) {
+  DataWorld world(1, 1);
+  world.network.run_for(2s);
+  const Copies backups = copy(world, {0, 1, 2});
+  const Hash job = world.submit({.key = "k"});
+  world.wait(job);
+  world.run(world.admin(), world.admin().session->remove(job));
+  world.network.run_for(1s);
+  const Copies abandoned = copy(world, {0});
+  warnings_after_putting_back(world, backups);
+  ASSERT_EQ(world.wait(world.submit({.key = "k"})).state(), SAVED);
+  warnings_after_putting_back(world, abandoned);
+  KNOWN_BUG(EXPECT_EQ(exit_of([&] { world.result(job); }), "0"), "has been deleted");
 }
 
 }  // namespace
