@@ -52,7 +52,7 @@ foreach(subject rollback scheduling memory spill memo laziness delivery search l
   add_test(NAME ${subject} COMMAND ${subject}_test)
 endforeach()
 
-target_sources(memory_test PRIVATE shared_graph_test.cc)
+target_sources(memory_test PRIVATE shared_graph_test.cc unequal_nodes_test.cc)
 target_sources(rollback_test PRIVATE epochs_test.cc)
 target_sources(memo_test PRIVATE numbers_test.cc overruns_test.cc)
 

@@ -43,7 +43,18 @@ Lease Dispatcher::Root::renewed_lease() const {
   if (lease.is_over()) return renewed;
   renewed.set_earlier_seconds(std::max(lease.earlier_seconds(), report.stats().run_seconds()));
   if (report.spent().seconds() >= lease.spent().seconds()) *renewed.mutable_spent() = report.spent();
+  // The root's meter lacks the end of a run that it gives back.
+  const double cpu_seconds =
+      lease.spent().cpu_seconds() + renewed.cpu_seconds() - cpu_seconds_of_all_runs(lease);
+  renewed.mutable_spent()->set_cpu_seconds(std::max(renewed.spent().cpu_seconds(), cpu_seconds));
   return renewed;
+}
+
+// It takes several runs with room to show that a job does not fit: from its snapshots, from `main`, and
+// without sparks. Only the first waits for room. On another node the next could run short again, for ever.
+bool Dispatcher::Root::keeps_room() const {
+  return lease.needed_bytes() > 0 &&
+         (report.progress().troubles() > 0 || report.progress().needs_frugal_run());
 }
 
 Dispatcher::Dispatcher(Rpc& rpc, const Peers& peers, Ledger& ledger, Merger& merger, Quorum& quorum,
@@ -167,12 +178,12 @@ void Dispatcher::begin(Job& job, const Lease& lease) {
   store_lease(job, lease);
 }
 
-// What it loses was not its own doing, and does not count against its limits.
+// The time that it loses was not its own doing, and does not count against its limit. Processor time does.
 void Dispatcher::requeue(Job& job, const Progress& progress) {
   Lease lease = job.root.value().renewed_lease();
   lease.set_is_over(true);
   lease.clear_earlier_seconds();
-  lease.clear_spent();
+  lease.mutable_spent()->clear_seconds();
   if (!progress.awaits_nodes()) {
     lease.set_needed_bytes(
         2 * std::min(std::max(progress.crowded_bytes(), lease.needed_bytes()), UINT64_MAX / 4));

@@ -91,6 +91,8 @@ class Dispatcher {
     [[nodiscard]] Stats stats() const;
     // The lease, with what that report adds.
     [[nodiscard]] Lease renewed_lease() const;
+    // Whether the next run belongs on the same node.
+    [[nodiscard]] bool keeps_room() const;
   };
   struct Job {
     Hash id;

@@ -200,6 +200,9 @@ Task<> Dispatcher::rescue(Job& job) {
 }
 
 std::optional<net::Peer> Dispatcher::choose_node(Job& job) {
+  if (job.root && job.root->keeps_room() && lists_node_of(job.root->lease) &&
+      !shunned_until_.contains(job.root->node))
+    return job.root->node;
   const bool waits_for_thread = job.root && job.root->is_displaced && !awaited_nodes_.empty();
   const std::optional<net::Peer> node =
       queue_.choose_node(job.id, waits_for_thread, next_lease(job).failed_on(),

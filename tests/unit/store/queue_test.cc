@@ -123,6 +123,25 @@ TEST_F(Queue, AJobIsNeverFailedForBeingCrowdedOut) {
   EXPECT_EQ(world.wait(job).state(), SAVED);
 }
 
+TEST_F(Queue, TheLimitOnProcessorTimeCountsRunsThatRanShort) {
+  const Hash job = submit(1, {.text = "forever", .limit_cpu_seconds = 40}).front();
+  for (const bool awaits_nodes : {false, true}) {
+    world.network.run_for(5s);
+    Stats stats;
+    stats.set_cpu_seconds(15);
+    Progress progress;
+    progress.set_awaits_nodes(awaits_nodes);
+    for (const auto& [number, node] : world.nodes) {
+      node->link().abandon_crowded(job, stats, progress);
+      node->give_back(job, {});
+    }
+  }
+  const JobStatus status = world.wait(job);
+  EXPECT_EQ(world.log.starts[job], 3);
+  EXPECT_THAT(status.error(), HasSubstr("--cpu-limit of 40 s"));
+  EXPECT_NEAR(cpu_seconds_of_all_runs(status.stats()), 40, 1);
+}
+
 // Ann's later jobs overlap, and each holds a fifth of the only node.
 TEST(WholeNode, AJobThatNeedsOneIsNotPassedForEver) {
   const net::Peer node = net::Peer::any_at(World::node_address(0));
