@@ -11,6 +11,8 @@ constexpr size_t kPageRecords = 256;
 constexpr Duration kPagePause = 1ms;
 constexpr Duration kBatchingDelay = 50ms;
 constexpr Duration kRetryDelay = 1s;
+// A disk that another program is filling or emptying passes through every amount of room.
+constexpr Duration kSettlingTime = 3s;
 // The key and the checksum, in the table and in its index.
 constexpr uint64_t kRecordOverheadBytes = 200;
 
@@ -36,10 +38,14 @@ void DiskShares::require_room_for_job(const Hash& job) {
   read_page();
   const auto found = folders_.find(job);
   if (found == folders_.end() || found->second.owner == nullptr) return;
+  const Time now = executor_.now();
+  const Time over_since = std::exchange(found->second.over_share_since, std::nullopt).value_or(now);
   try {
     check(*found->second.owner);
   } catch (const StoreError&) {
     if (merger_.free_bytes(0) < kReserveBytes) unavailable("{}", kFullMessage);
+    found->second.over_share_since = over_since;
+    if (now < over_since + kSettlingTime) unavailable("{}", kFullMessage);
     throw;
   }
 }

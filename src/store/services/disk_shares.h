@@ -7,6 +7,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "store/records/merger.h"
@@ -22,7 +23,8 @@ class DiskShares {
   // Likewise, as if that much more had been stored for the user.
   void require_room_for_copy(const std::string& user, uint64_t bytes);
   // Likewise for the owner of a job. But full disks take nobody's result, whoever has filled them, and give
-  // no measure of a share. It is then kUnavailable, so that the result waits.
+  // no measure of a share. It is then kUnavailable, so that the result waits. So it is until the owner
+  // has been over the share for some seconds.
   void require_room_for_job(const Hash& job);
 
   // Has the log read soon.
@@ -35,6 +37,7 @@ class DiskShares {
   struct Folder {
     Account* owner = nullptr;
     uint64_t bytes = 0;
+    std::optional<Time> over_share_since;  // At each try to store a result, with disks that were not full.
     // What is counted for each record without a suffix, since another may replace it.
     std::vector<std::pair<Kind, uint32_t>> replaceable;
   };

@@ -218,7 +218,7 @@ def test_a_result_waits_for_two_disks_that_are_full_for_a_moment(lab):
     comes_true(lambda: state_of(lab.operator, job) == "failed", seconds=5)
     for replica in lab.replicas[:2]:
         (replica.disk / "other").unlink()
-    assert final_status(lab.operator, job)["error"] is None
+    assert (error := final_status(lab.operator, job)["error"]) is None, error
 
 
 @in_lab(nodes=2, disk_mb=500)

@@ -337,6 +337,17 @@ TEST_F(Sharing, AUserWhoKeepsMoreThanIsFreeGetsNoMoreUntilTheyDelete) {
   EXPECT_EQ(world.finish(world.submit({}, ann)), Toy().output());
 }
 
+TEST_F(Sharing, AResultOutlastsAMomentInWhichLessIsFreeThanItsOwnerKeeps) {
+  ASSERT_EQ(world.wait(world.submit({.output_bytes = kReserveBytes / 8 * 9}, ann)).state(), SAVED);
+  const Hash job = world.submit({.output_bytes = kChunkBytes, .run_ms = 1500}, ann);
+  const uint64_t usual_bytes = world.store.disk(0).plenty_bytes;
+  for (const uint64_t bytes : {kReserveBytes, usual_bytes}) {
+    for (size_t replica = 0; replica < kReplicas; ++replica) world.store.disk(replica).plenty_bytes = bytes;
+    world.network.run_for(2500ms);
+  }
+  EXPECT_EQ(world.wait(job).error(), "");
+}
+
 TEST_F(Sharing, PushesAtTheSameMomentGetNumbersOfTheirOwn) {
   std::map<uint64_t, std::string> texts;
   const auto push_one = [&texts](Session& session, Source source) -> Task<> {
