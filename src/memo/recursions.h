@@ -5,9 +5,7 @@
 // misses other dropped entries in turn, and the time is exponential. With room, one outermost call would make
 // no entry twice. So once needed entries have been dropped, each such call that is under way counts its
 // *repetition*: the evaluations that had a miss of their own, for each different key that it has made.
-//
-//   over 2    what it makes also goes to the table's Archive, if the job has a disk
-//   over 16   its entries fit neither: it fails for memory
+// Once that is over 2, what it makes also goes to the table's Archive, if the job has a disk.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -31,13 +29,11 @@ class Recursion {
   void leave(Digest key, bool counts);
 
   [[nodiscard]] bool needs_disk() const { return needs_disk_; }
-  [[nodiscard]] bool is_hopeless() const { return repetition() > kMostRepetition; }
 
  private:
   friend class Recursions;
 
   static constexpr double kRepetitionForDisk = 2;
-  static constexpr double kMostRepetition = 16;
   static constexpr size_t kSampledKeys = 256;  // The estimate errs by about 6%.
 
   [[nodiscard]] double repetition() const;

@@ -183,12 +183,6 @@ void Service::end_step(Recursion& recursion, MemoTable& table, Digest key, std::
   } else {
     table.wants_archive = true;
   }
-  if (!recursion.is_hopeless()) return;
-  recursion = {};
-  throw heap::OutOfMemory(
-      "out of memory: the entries that a memoised recursion needs do not fit in the {:.1f} MiB that tables "
-      "have{}",
-      static_cast<double>(budget_.limit_bytes) / (1 << 20), table.archive ? ", or on the node's disk" : "");
 }
 
 Value Service::value_of(std::string_view bytes) {

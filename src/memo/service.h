@@ -47,7 +47,6 @@ class Service : private heap::Roots {
   Value open();
   Value find(Value name, Value key);
   Value begin(uint32_t task, Value ticket, Value thunk);
-  // Throws heap::OutOfMemory: see Note [Recursions that do not fit].
   void store(uint32_t task, Value ticket, Value value);
   // Whether the job demands the task that this evaluator is about to run. At first it does.
   void set_needed(bool is_needed) { desks_[heap::this_evaluator()].is_needed = is_needed; }

@@ -18,6 +18,9 @@ program "long" n = take 1 (memoFix (\self s -> replicate 150 (orders ((.&. 0xfff
 program "sweeps" n = [memoFix (\self k -> if k < n then k * k else sum [self (i `mod` n) | i <- [1 .. 160 * n]]) n]
 program "chains" n = [sum [f (20 * i `mod` n + 19) | i <- [1 .. 8 * n]]]
   where f = memoFix (\self k -> if k `mod` 20 == 0 then k else 1 + self (k - 1))
+program "inner-chains" n = [memoFix step (-1)]
+  where step self k | k < 0 = sum [self (20 * i `mod` n + 19) | i <- [1 .. 8 * n]]
+                    | otherwise = if k `mod` 20 == 0 then k else 1 + self (k - 1)
 program "many" n = [foldl' (\x f -> f (x .&. 1)) k fs | k <- [1, 2]]
   where fs = [memo (+ i) | i <- [1 .. n]] :: [Int -> Int]
 program "deep" n = [memoFix (\self k -> if k == 0 then 0 else 1 + self (k - 1)) n]
