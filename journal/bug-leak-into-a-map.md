@@ -26,5 +26,5 @@ and so is one of over twelve times the node's memory. Nothing was tried for thos
 **Cost.** Forks and entries take up to half of the memory of a job that reads in no order. Such a job can hold somewhat more than memory and disk together, and a snapshot of that may then fit no node.
 Old snapshots' bales are read as bales of one parcel.
 
-**Tests.** `Spilling.ALeakIntoAMapFailsAfterMovingLittleForEachEntry` moves 216 MB, or about 1.1 kB an entry. It replaces a test that wanted a failure long before the allowance was filled.
+**Tests.** `Spilling.ALeakIntoAMapFailsAfterMovingLittleForEachEntry` moves 216 MB, or about 1.1 kB an entry. `Spilling.ALeakIntoAMapFailsLongBefore*` is expected to fail.
 Also `Spilling.AMapThatStopsJustShort*`, `Baling.*Parcel*` and `Baling.ClosingGaps*`. The simulator's chores make parcels. `Spilling.SoDoesOneThatGoesOnToAnotherNode` is expected to fail.

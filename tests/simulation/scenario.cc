@@ -402,7 +402,7 @@ void Scenario::do_chore(size_t node, size_t other) {
         const size_t bytes = size_t{128} << below(8);
         return machine::BalingPlan{.bale_bytes = bytes,
                                    .most_loose_bytes = size_t{1} << (11 + below(10)),
-                                   .makes_parcels = bytes <= 256};
+                                   .makes_parcels = bytes <= 256 && node % 2 == 0};
       });
     default:
       return shed(node);

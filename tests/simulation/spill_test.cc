@@ -113,6 +113,13 @@ TEST_F(Spilling, AJobThatPassesItsAllowanceFailsAndNamesIt) {
   EXPECT_THAT(cluster_->answer().error, HasSubstr("--node-disk allows 4 MiB"));
 }
 
+TEST_F(Spilling, ALeakIntoAMapFailsLongBeforeItFillsItsAllowance) {
+  slice_ = 5us;
+  start(1, 8 * kMiB, {"leak", "1000000000", "0"});
+  const bool has_ended = find_root_after(64 * kMiB) == nullptr;
+  KNOWN_BUG(EXPECT_TRUE(has_ended), "has_ended");
+}
+
 // About 190,000 entries fit. Whole bales cost each of them over 10 kB.
 TEST_F(Spilling, ALeakIntoAMapFailsAfterMovingLittleForEachEntry) {
   slice_ = 5us;

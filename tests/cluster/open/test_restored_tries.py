@@ -14,7 +14,8 @@ def test_a_restored_trie_is_not_copied_thunk_by_thunk(make_cluster):
     def count(job, name):
         return cluster.status(job)["stats"].get(name, 0)
 
-    for _ in range(2):
+    restores = 0
+    for _ in range(20):
         with setting_up():
             job = cluster.submit("--time-limit=30", REPOSITORY / "tests/cluster/open/programs/Kalah.hs", "--", 11, 4000)
             wait_for(lambda: count(job, "snapshots") or has_ended(cluster, job), "a snapshot", seconds=120)
@@ -22,3 +23,7 @@ def test_a_restored_trie_is_not_copied_thunk_by_thunk(make_cluster):
             wait_for(lambda: count(job, "thunks_copied") > MOST_COPIES or has_ended(cluster, job), "the end",
                      seconds=120)
         assert not count(job, "rollbacks") or count(job, "thunks_copied") <= MOST_COPIES
+        restores += count(job, "rollbacks") > 0
+        if restores == 2:
+            break
+    assert restores == 2
