@@ -121,6 +121,8 @@ TEST(Histories, ABackupOfAnAbandonedOneChangesNothing) {
   warnings_after_putting_back(world, backups);
   ASSERT_EQ(world.wait(world.submit({.key = "k"})).state(), SAVED);
   warnings_after_putting_back(world, abandoned);
+  world.restart_all();
+  world.network.run_for(5s);
   KNOWN_BUG(EXPECT_EQ(exit_of([&] { world.result(job); }), "0"), "has been deleted");
 }
 
