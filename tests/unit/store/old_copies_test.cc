@@ -113,17 +113,23 @@ TEST(Histories, ABackupOfAnAbandonedOneChangesNothing) {
   DataWorld world(1, 1);
   world.network.run_for(2s);
   const Copies backups = copy(world, {0, 1, 2});
-  const Hash job = world.submit({.key = "k"});
-  world.wait(job);
-  world.run(world.admin(), world.admin().session->remove(job));
+  const std::vector<std::string> names = {"a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"};
+  for (const std::string& name : names) world.put(name, "abandoned " + name);
   world.network.run_for(1s);
   const Copies abandoned = copy(world, {0});
   warnings_after_putting_back(world, backups);
-  ASSERT_EQ(world.wait(world.submit({.key = "k"})).state(), SAVED);
+  for (const std::string& name : names) world.put(name, "later " + name);
+  const auto listed = [&] {
+    Request request;
+    request.mutable_data()->set_list("");
+    const Reply reply = ask(world, request);
+    std::vector<std::string> contents;
+    for (const DataVersion& data : reply.data_versions()) contents.push_back(world.read(data));
+    return contents;
+  };
+  const std::vector<std::string> acknowledged = listed();
   warnings_after_putting_back(world, abandoned);
-  world.restart_all();
-  world.network.run_for(5s);
-  KNOWN_BUG(EXPECT_EQ(exit_of([&] { world.result(job); }), "0"), "has been deleted");
+  KNOWN_BUG(EXPECT_EQ(listed(), acknowledged), "abandoned");
 }
 
 }  // namespace
