@@ -62,6 +62,7 @@ machine::BalingPlan Spiller::plan(size_t used_bytes, size_t spare_bytes) {
   constexpr size_t kMostBytes = size_t{1} << 20;
   constexpr size_t kLeastParcelBytes = 256;
   constexpr size_t kLimitPerParcel = 160;
+  constexpr size_t kTableBytesPerBale = 400;
   constexpr size_t kLimitParts = 64;
   machine::Bales& bales = machine_.bales();
   const machine::Bales::Counters& counters = bales.counters();
@@ -69,7 +70,10 @@ machine::BalingPlan Spiller::plan(size_t used_bytes, size_t spare_bytes) {
   const uint64_t scanned = counters.scanned_bytes - std::exchange(scanned_bytes_, counters.scanned_bytes);
   const uint64_t fetched = counters.fetched_bytes - std::exchange(fetched_bytes_, counters.fetched_bytes);
   const size_t limit_bytes = machine_.heap().limit_bytes();
-  const bool is_dear = bales.table_bytes() > limit_bytes / 8;
+  // Larger bales would not shrink the tables of parcels.
+  const size_t plain_table_bytes =
+      has_made_parcels_ ? bales.cellar().disk_bytes() / bale_bytes_ * kTableBytesPerBale : SIZE_MAX;
+  const bool is_dear = std::min(bales.table_bytes(), plain_table_bytes) > limit_bytes / 8;
   const size_t most_bytes =
       std::clamp(limit_bytes / kLimitParts, kLeastBytes, is_dear ? kMostBytes : kUsualBytes);
   const bool is_scattered = opened > limit_bytes / 8 && scanned < opened / 4;
