@@ -405,6 +405,10 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [`push FILE` took a stranger for a module of its own package](bug-strangers-for-siblings.md)
 - [Bounds on versions were not checked](bug-unchecked-bounds.md)
 - [A worker that the system refused addresses failed its job](bug-worker-refused-addresses.md)
+- [A job that ran out of memory went between a small and a large node for ever](bug-bouncing-between-unequal-nodes.md)
+- [A result could be refused while a disk was being emptied](bug-share-judged-in-a-moment.md)
+- [Small elements that shared something large did not spill](bug-shared-weight.md)
+- [Thieves were woken in every round, and got nothing](bug-thieves-woken-in-vain.md)
 
 ## Targets
 

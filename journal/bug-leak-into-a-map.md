@@ -20,6 +20,8 @@ A node of 128M needs about five million insertions, and each took 0.1 ms. The ca
 | Smaller bales | Each takes a block of 4 KiB, and 400 bytes of memory |
 | Going back to whole bales when the tables were large, or the job no longer fitted | The tables shrank, so it fitted again, and crawled |
 
+Parcels caused parcel-3, which the core's tester, a model, found. A job that had given them up took their tables for a reason to make the largest bales, and was half done after 52 s where it had taken 13. Only what plain bales would need now counts, and it takes 12 s. That was shown by the case's script, and has no test.
+
 **Still open.** An insertion takes 20 to 30 µs, and the case needs under 20. It was not run on an idle machine. A bale on another node comes back whole, so a leak that goes on to its peers is as slow there as before,
 and so is one of over twelve times the node's memory. Nothing was tried for those. On a large node even `eval`'s pace means over an hour, which no rule can shorten without failing jobs that fit.
 

@@ -22,6 +22,9 @@ constexpr size_t kPartsPerNode = 8;
 constexpr size_t kMaxBatchSparks = 4096;
 // For this long after sleepers are woken, many thieves are expected, so each gets less of a short list.
 constexpr Duration kCrowdTime = 2ms;
+// A spark can be worth waking thieves for, and gone when they ask. The debt stops that only once there are
+// loans, so one is made after so many wakes for each node.
+constexpr size_t kMostVainWakes = 4;
 // Keeping to the order of smaller sparks costs more than it saves.
 constexpr Duration kLeastReorderedSpark = 250us;
 // The first sparks of a list are often far larger than the mean, and the end of the search may wait for them.
@@ -106,7 +109,8 @@ bool Sparing::is_worth_reordering(const Group& group, Time now) const {
 // The waits for further loans from one list overlap with the first.
 bool Sparing::is_worth_lending(const Group& group, Duration each) const {
   const bool is_further = !group.is_borrowed() && group.number() == last_lent_group_;
-  const Duration price = delay() / (is_further ? 2 : 1) + debt_.surcharge();
+  const bool is_trial = wakes_without_loan_ > kMostVainWakes * nodes_;
+  const Duration price = (is_trial ? Duration{} : delay() / (is_further ? 2 : 1)) + debt_.surcharge();
   const size_t turns = (group.size() - 1) / (2 * scheduler_.evaluators()) + 1;
   return times(each - kCostOfSpark, turns) > price;
 }
@@ -249,6 +253,7 @@ Batch Sparing::spare(const Appetite& appetite, size_t thieves, Time now) {
   const Grains::Key key = group->key();
   batch.is_own = !group->is_borrowed();
   last_lent_group_ = group->number();
+  wakes_without_loan_ = 0;
   do {
     move_to(batch, *group, count - batch.thunks.size());
     if (!is_scattered) break;

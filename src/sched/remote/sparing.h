@@ -48,17 +48,20 @@ class Sparing {
 
   // The size of the roster.
   void set_nodes(size_t nodes) { nodes_ = nodes; }
-  // Of the link to the node that it last dealt with.
   // Such a node would begin one spark after another while the first waits for data, and none could leave it.
   void set_presumed_slow(bool is_slow) { is_presumed_slow_ = is_slow; }
   [[nodiscard]] bool is_presumed_slow() const { return is_presumed_slow_; }
+  // Of the link to the node that it last dealt with.
   void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
   // With what a message costs its two ends.
   [[nodiscard]] Duration delay() const;
   policy::Debt& debt() { return debt_; }
   [[nodiscard]] size_t least_drawing_bytes(uint32_t code) const;
-  void on_sleepers_woken(Time now) { sleepers_woke_at_ = now; }
+  void on_sleepers_woken(Time now) {
+    sleepers_woke_at_ = now;
+    ++wakes_without_loan_;
+  }
 
   Appetite appetite(Time now);
   // Whether spare() would give an idle node anything.
@@ -101,6 +104,7 @@ class Sparing {
   size_t nodes_ = 1;
   Duration round_trip_ = 200us;
   Time sleepers_woke_at_;
+  size_t wakes_without_loan_ = 0;
   std::optional<uint64_t> last_lent_group_;
   Deal deal_;
   std::vector<SparkQueue::Spark> taken_;
