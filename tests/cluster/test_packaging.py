@@ -97,3 +97,40 @@ def test_the_slurm_script_lends_a_node_and_leaves_nothing(make_cluster, tmp_path
     finally:
         os.kill(int((tmp_path / "step").read_text()), signal.SIGTERM)
     assert batch.wait(TIMEOUT_SECONDS) == 0 and not (tmp_path / "lazuli-7").exists()
+
+
+# As under `proctrack/cgroup`: a task gets the signals that are for its step, and a cancelled job gets no new step.
+SRUN = """#!/bin/bash
+[[ -e $TMPDIR/cancelled ]] && exit 1
+while [[ $1 = --* ]]; do shift; done
+setsid "$@" &
+echo $! > "$TMPDIR/task"
+wait $!
+echo $? > "$TMPDIR/status"
+"""
+
+
+@pytest.mark.parametrize("signal_step", [os.kill, os.killpg], ids=["the task alone", "its children too"])
+def test_scancel_drains_a_node_and_leaves_only_the_shared_snapshots(make_cluster, tmp_path, signal_step):
+    cluster = make_cluster(1)
+    cluster.kill("node0")
+    (srun := tmp_path / "bin/srun").parent.mkdir()
+    srun.write_text(SRUN)
+    srun.chmod(0o755)
+    (kept := cluster.folder / "snapshots/kept").parent.mkdir(exist_ok=True)
+    kept.touch()
+    words = ["bash", PACKAGING / "nodes.sbatch", "--nodes=1", "--threads=1", "--node-memory=256M"]
+    with (tmp_path / "log").open("w") as log:
+        batch = subprocess.Popen(words, stderr=log, env=os.environ | {
+            "PATH": f"{srun.parent}:{os.path.dirname(LAZULI)}:{os.environ['PATH']}", "TMPDIR": str(tmp_path),
+            "SLURM_JOB_ID": "7", "LAZULI_CLUSTER": str(cluster.folder)})
+    try:
+        assert cluster.ok("run", EXAMPLES / "Parallel.hs", "--", "8", "2") == "150\n"
+        assert (tmp_path / "lazuli-7").is_dir()
+    finally:
+        (tmp_path / "cancelled").touch()
+        batch.terminate()
+        signal_step(int((tmp_path / "task").read_text()), signal.SIGTERM)
+    batch.wait(TIMEOUT_SECONDS)
+    assert not (tmp_path / "lazuli-7").exists() and kept.exists()
+    assert (tmp_path / "status").read_text() == "0\n" and "draining" in (tmp_path / "log").read_text()
