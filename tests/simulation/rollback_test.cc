@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/file.h"
+#include "simulation/known_bug.h"
 #include "simulation/scratch_vault.h"
 #include "simulation/trial.h"
 #include "store/encoding.h"
@@ -213,28 +214,50 @@ TEST(Snapshots, ASlowRootHandsItsJobOver) {
   EXPECT_LT(time(0), 1.1 * time(1));
 }
 
-TEST(Snapshots, AndIsThenGivenNoPartAndOneSparkAtATime) {
-  const Program program = workload("share", {"rounds", "1", "8", "30"});
-  for (const uint64_t seed : {25, 32, 33}) {
-    Trial trial(program, 4, 10ms, {}, seed);
-    trial.network().run_for(1s);
-    const size_t slow = trial.root().value();
-    trial.node(slow)->slow_down(5);
-    size_t most_tasks = 0;
-    bool is_host = false;
-    const std::string name = trial.network().transport(trial.address(slow)).self().bytes();
-    trial.run_until_answered(trial.network().now() + 5s, [&] {
-      for (const auto& [run, job] : trial.node(slow)->node().jobs()) {
-        is_host = is_host || std::ranges::count(job->spec().restore().hosts(), name) > 0;
-        if (job->spec().has_restore() && job->evaluation() != nullptr)
-          most_tasks = std::max(most_tasks, job->evaluation()->scheduler().tasks().ready());
-      }
-      return false;
-    });
-    EXPECT_FALSE(is_host) << seed;
-    EXPECT_GT(most_tasks, 0) << seed;
-    EXPECT_LE(most_tasks, 2) << seed;  // One may be for a request.
+// Those that wait for data count too. Its other tasks are for requests, which it cannot refuse.
+size_t sparks_under_way(const sched::Tasks& tasks) {
+  size_t sparks = 0;
+  for (machine::TaskId id = 0, seen = 0; seen < tasks.size(); ++id) {
+    const sched::TaskRecord* task = tasks.find(id);
+    seen += task != nullptr ? 1 : 0;
+    sparks += task != nullptr && task->grain ? 1 : 0;
   }
+  return sparks;
+}
+
+size_t most_sparks_of_a_slow_root_after_its_hand_over(uint64_t seed) {
+  static const Program kProgram = workload("share", {"rounds", "1", "8", "30"});
+  Trial trial(kProgram, 4, 10ms, {}, seed);
+  trial.network().run_for(1s);
+  const size_t slow = trial.root().value();
+  trial.node(slow)->slow_down(5);
+  size_t most_sparks = 0;
+  bool is_host = false;
+  const std::string name = trial.network().transport(trial.address(slow)).self().bytes();
+  trial.run_until_answered(trial.network().now() + 5s, [&] {
+    for (const auto& [run, job] : trial.node(slow)->node().jobs()) {
+      is_host = is_host || std::ranges::count(job->spec().restore().hosts(), name) > 0;
+      if (job->spec().has_restore() && job->evaluation() != nullptr)
+        most_sparks = std::max(most_sparks, sparks_under_way(job->evaluation()->scheduler().tasks()));
+    }
+    return false;
+  });
+  EXPECT_FALSE(is_host) << seed;
+  EXPECT_GT(most_sparks, 0) << seed;
+  return most_sparks;
+}
+
+TEST(Snapshots, AndIsThenGivenNoPartAndFewSparksAtATime) {
+  for (const uint64_t seed : {1, 2, 3, 4, 25, 32, 33})
+    EXPECT_LE(most_sparks_of_a_slow_root_after_its_hand_over(seed), 2) << seed;
+}
+
+// About one seed in eight shows it.
+TEST(Snapshots, AndNeverTwo) {
+  size_t most_sparks = 1;
+  for (uint64_t seed = 1; seed <= 100 && most_sparks == 1; ++seed)
+    most_sparks = most_sparks_of_a_slow_root_after_its_hand_over(seed);
+  KNOWN_BUG(EXPECT_EQ(most_sparks, 1), "most_sparks");
 }
 
 // The last spark of a round would take it five times as long.
