@@ -92,6 +92,12 @@ TEST_F(LostDeposits, SoDoesALinkThatBreaksAndIsMended) {
   expect_return_to_sound_snapshot();
 }
 
+TEST_F(LostDeposits, AReplicaThatIsAwayExcusesNoSnapshot) {
+  site_.network().crash(site_.replicas().back());
+  site_.network().crash(site_.address(keeper_));
+  expect_return_to_sound_snapshot();
+}
+
 // A run that has lost a peer puts no blame on its snapshot.
 TEST(Closure, AReplicaThatDiesIsNoLostPeer) {
   const Program program = hoards(1, 4, 5000, 100'000);

@@ -53,13 +53,17 @@ main = do
 
 
 @known_bug("the list floats out of the loop, and is kept")
-def test_a_list_that_a_helper_filters_for_a_loop_is_not_kept(program):
-    source = program("""
-odds :: Int -> [Int]
+@pytest.mark.parametrize("signature, count", [
+    ("odds :: Int -> [Int]", "length [x | x <- odds n, x /= i]"),
+    ("", "length . filter (/= i) $ odds n"),
+    ("", "sum (map (signum . subtract i) (odds (toInteger n)))")])
+def test_a_list_that_a_helper_filters_for_a_loop_is_not_kept(program, signature, count):
+    source = program(f"""
+{signature}
 odds n = filter odd [1 .. 2 * n]
 main = do
   n <- (\\text -> 6000000 + length text) <$> getContents
-  mapM_ (\\i -> print (length [x | x <- odds n, x /= i])) [0, -1]
+  mapM_ (\\i -> print ({count})) [0, -1]
 """)
     done = subprocess.run([LAZULI, "eval", "--memory", "64M", source], input=b"", capture_output=True, timeout=120)
     assert done.stdout == b"6000000\n" * 2
