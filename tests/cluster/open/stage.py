@@ -69,9 +69,9 @@ def run_as_under_eval(cluster, name, *arguments, options=(), seconds=30):
     return assert_as_under_eval(cluster, cluster.submit(f"--time-limit={seconds}", *options, *command), command)
 
 
-def add_nodes(replicas, name, count, threads, memory):
+def add_nodes(replicas, name, count, threads, memory, *options):
     replicas.launch(name, "node", f"--nodes={count}", f"--threads={threads}", f"--node-memory={memory}",
-                    f"--name={name}", "--listen=127.0.0.1:0", "--data", replicas.folder / name)
+                    f"--name={name}", "--listen=127.0.0.1:0", "--data", replicas.folder / name, *options)
     wait_for(lambda: sum(each.startswith(f"{name}-") for each in replicas.node_names()) == count, "the nodes to join")
 
 

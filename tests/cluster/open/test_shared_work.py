@@ -34,7 +34,10 @@ def test_so_is_one_whose_tail_comes_first(make_cluster):
 def test_a_few_look_ups_move_little_of_an_array(make_cluster):
     cluster = make_cluster(2, "--threads=1", "--node-memory=200M")
     for _ in TRIES:
-        assert run_as_under_eval(cluster, "Transfers", "array", 10**6, seconds=100)["stats"]["graph_bytes_sent"] < 2e6
+        with setting_up():
+            sent = run_as_under_eval(cluster, "Transfers", "array", 10**6, seconds=100)["stats"]["graph_bytes_sent"]
+            assert sent < 17e6  # The array takes 8 MB.
+        assert sent < 2e6
 
 
 def assert_list_is_repaired(make_cluster, command):

@@ -13,6 +13,7 @@ CROWDED = PROGRAMS / "Crowded.hs"
 TABLES = [PROGRAMS / "TwoTables.hs", "--", "(70,100)", "(64,100)"]
 NO_DISK = ["--node-disk=0"]
 WITH_A_DISK_OR_NONE = pytest.mark.parametrize("disk", [[], NO_DISK], ids=["disk", "peer"])
+WITH_ANY_DISK = pytest.mark.parametrize("disk", [[], NO_DISK, ["--node-disk=4M"]], ids=["disk", "peer", "both"])
 
 
 def case(nodes, threads, memory, program, *arguments):
@@ -102,7 +103,7 @@ def assert_waits_for_a_node(cluster, bring_back, *command):
     assert_as_under_eval(cluster, job, command)
 
 
-@pytest.mark.parametrize("disk", [[], NO_DISK, ["--node-disk=4M"]], ids=["disk", "peer", "both"])
+@WITH_ANY_DISK
 def test_a_job_that_needs_two_nodes_waits_for_one_that_is_paused(make_cluster, disk):
     cluster = make_cluster(2, "--threads=1", "--node-memory=32M", *disk)
     cluster.pause("node1")
@@ -110,14 +111,15 @@ def test_a_job_that_needs_two_nodes_waits_for_one_that_is_paused(make_cluster, d
                             REPOSITORY / "tests/simulation/Late.hs", "--", 20_000_000, 1_850_000)
 
 
-def test_a_job_waits_for_the_only_node_that_is_large_enough(tmp_path):
+@WITH_ANY_DISK
+def test_a_job_waits_for_the_only_node_that_is_large_enough(tmp_path, disk):
     with replica_set(tmp_path) as replicas:
         replicas.stop("node")
         wait_for(lambda: not replicas.node_names(), "the node to leave")
-        add_nodes(replicas, "small", 1, 1, "32M")
-        add_nodes(replicas, "large", 1, 1, "1G")
+        add_nodes(replicas, "small", 1, 1, "32M", *disk)
+        add_nodes(replicas, "large", 1, 1, "1G", *disk)
         replicas.stop("large")
-        assert_waits_for_a_node(replicas, lambda: add_nodes(replicas, "again", 1, 1, "1G"),
+        assert_waits_for_a_node(replicas, lambda: add_nodes(replicas, "again", 1, 1, "1G", *disk),
                                 HOLD, "--", 60, 1)
 
 
@@ -170,7 +172,10 @@ def test_a_node_stays_within_its_limit(make_cluster):
     cluster = make_cluster(1, "--threads=8", "--node-memory=64M", "--log-level=debug")
     for _ in TRIES:
         cluster.call("run", "--time-limit=60", CROWDED, "--", "neighbour", 1, 10**8, 1)
-        assert cluster.peak_bytes("node0") <= 64 << 20
+        with setting_up():
+            peak_bytes = cluster.peak_bytes("node0")
+            assert peak_bytes <= 160 << 20  # It is 100 to 110 MiB.
+        assert peak_bytes <= 64 << 20
 
 
 @WITH_A_DISK_OR_NONE
@@ -202,7 +207,10 @@ def test_what_a_stack_points_to_is_not_deposited_in_vain(make_cluster, passes, d
 
 @known_bug("each round spills even what would fit")
 def test_nor_is_it_written_to_the_disk_in_each_pass(make_cluster):
-    test_what_a_stack_points_to_is_not_deposited_in_vain(make_cluster, 20, [])
+    with setting_up():
+        moved = bytes_moved_to_scan_75_mib(make_cluster, 20, [])
+        assert 0 < moved < 22 * 75 << 20
+    assert moved < 75 << 20
 
 
 def test_an_array_of_long_rows_outgrows_its_node_and_is_read_again(make_cluster):
