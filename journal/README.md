@@ -409,6 +409,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [A result could be refused while a disk was being emptied](bug-share-judged-in-a-moment.md)
 - [Small elements that shared something large did not spill](bug-shared-weight.md)
 - [Thieves were woken in every round, and got nothing](bug-thieves-woken-in-vain.md)
+- [A restore evaluates a thunk twice if it had been lent on](bug-loans-that-were-lent-on.md)
 
 ## Targets
 

@@ -12,6 +12,11 @@
 // tree (see Note [Tree recipes]), which must be one on all nodes before any task runs. It keeps its slot, at
 // the new root, which gives out none that an earlier root has.
 //
+// Note [Loans that were lent on]
+// A lender's import may lead to its borrower's own import of the same thunk. If that was on its way back at
+// the cut, they form a cycle. So one loan leads to another only in one order of the nodes, which begins with
+// the thunk's origin. Any other lender takes its recipe.
+//
 // Note [Guards]
 // Any part but the root's may lack a value, since its lender runs a loan again if that fails. A plain link
 // from the root's part would pass the failure on to `main` instead. So the root fetches the unfinished work
@@ -123,9 +128,12 @@ class CrossingsJoiner {
   // The exporter, and then an ExportName.
   using Name = std::tuple<net::Peer, net::Peer, uint64_t, uint64_t>;
 
+  // What an export is. An import takes those up to some sort.
+  enum class Sort : uint8_t { kOwn, kLentOn, kImport };
+
   struct Export {
     heap::Handle value;
-    bool is_import = false;
+    Sort sort = Sort::kOwn;
   };
 
   struct Import {
@@ -133,6 +141,7 @@ class CrossingsJoiner {
     heap::Handle route;
     uint8_t role = 0;
     Name name;
+    Sort takes = Sort::kImport;
   };
 
   struct Tree {
@@ -152,9 +161,10 @@ class CrossingsJoiner {
   void read_trees(ByteReader in, std::span<const net::Peer> peers, std::span<const Value> values);
   void join_trees();
   std::vector<Value> read_links(ByteReader in, std::span<const Value> values);
+  void note_loan(Import& import, const net::Peer& lender);
   Neighbour& meet(const net::Peer& host);
   void part_from(const net::Peer& host, bool is_lost);
-  [[nodiscard]] std::optional<Value> find_export(const Name& name, uint8_t role) const;
+  [[nodiscard]] std::optional<Value> find_export(const Name& name, Sort takes) const;
   [[nodiscard]] std::optional<Value> lent_thunk(const Import& import) const;
   [[nodiscard]] bool is_lent_selector(const Import& import) const;
   Value guard(Value value, Value route);

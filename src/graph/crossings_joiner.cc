@@ -1,5 +1,6 @@
 // A message is an ask or an answer, and says whether no ask will follow it. An ask then has, for each import,
-// its number, its role and its export's name. The answer has the number, a Finding, and any address.
+// its number, the Sort that it takes and its export's name. The answer has the number, a Finding, and any
+// address.
 #include "graph/crossings.h"
 #include "graph/crossings_format.h"
 #include "graph/tables.h"
@@ -49,7 +50,8 @@ void CrossingsJoiner::add_part(std::string_view bytes, std::span<const Value> va
   for (ByteReader in(part.sized()); !in.done();) {
     const Name name{writer, item(peers, in.varint()), in.varint(), in.varint()};
     const Value value = item(values, in.varint());
-    exports_[name] = {{heap, value}, !value.is_evaluated() && value.kind() == Kind::Remote};
+    const bool is_import = !value.is_evaluated() && value.kind() == Kind::Remote;
+    exports_[name] = {{heap, value}, is_import ? Sort::kImport : Sort::kOwn};
   }
   const std::vector<Value> routes = read_links(ByteReader(part.sized()), values);
   ByteReader in(part.sized());
@@ -57,9 +59,20 @@ void CrossingsJoiner::add_part(std::string_view bytes, std::span<const Value> va
     Import& import = imports_.emplace_back(Import{.stand_in = {heap, stand_in}, .role = in.byte()});
     import.route = {heap, item(routes, in.varint())};
     import.name = Name{item(peers, in.varint()), item(peers, in.varint()), in.varint(), in.varint()};
+    if (import.role == kLoanImport) note_loan(import, writer);
   }
   if (++parts_ == 1 && heap_.tables.options.self == heap_.tables.options.root)
     root_imports_ = imports_.size();
+}
+
+// See Note [Loans that were lent on]. A spark's name shows that its borrower really has it.
+void CrossingsJoiner::note_loan(Import& import, const net::Peer& lender) {
+  const auto& [borrower, origin, slot, sort] = import.name;
+  const bool is_in_order = borrower != origin && (lender == origin || lender < borrower);
+  import.takes = is_in_order ? Sort::kLentOn : Sort::kOwn;
+  const auto own = exports_.find(Name{lender, origin, slot, sort});
+  if (own != exports_.end() && own->second.value.get() == import.stand_in.get())
+    own->second.sort = Sort::kLentOn;
 }
 
 void CrossingsJoiner::read_trees(ByteReader in, std::span<const net::Peer> peers,
@@ -140,7 +153,7 @@ void CrossingsJoiner::join_here() {
     } else if (import.role == kRouteImport || is_lent_selector(import)) {
       settle(import, std::nullopt);
     } else if (host == hosts_.end() || host->second == heap_.tables.options.self) {
-      const std::optional<Value> value = find_export(import.name, import.role);
+      const std::optional<Value> value = find_export(import.name, import.takes);
       settle(import, value && number < root_imports_ ? guard(*value, import.route.get()) : value);
     } else {
       meet(host->second).imports.push_back(number);
@@ -172,11 +185,9 @@ Address CrossingsJoiner::offer(Value value, PeerId reader) {
   return tables.directory.address(entry);
 }
 
-// A thunk that was lent on may be on its way back, and the two imports would then wait for each other. Only a
-// spark's name shows that its borrower really has it.
-std::optional<Value> CrossingsJoiner::find_export(const Name& name, uint8_t role) const {
+std::optional<Value> CrossingsJoiner::find_export(const Name& name, Sort takes) const {
   const auto found = exports_.find(name);
-  if (found == exports_.end() || (role == kLoanImport && found->second.is_import)) return std::nullopt;
+  if (found == exports_.end() || found->second.sort > takes) return std::nullopt;
   return found->second.value.get();
 }
 
@@ -226,7 +237,7 @@ void CrossingsJoiner::join_others() {
       for (const size_t number : rest.first(count)) {
         const auto& [exporter, peer, slot, sort] = imports_[number].name;
         out.varint(number);
-        out.byte(imports_[number].role);
+        out.byte(static_cast<uint8_t>(imports_[number].takes));
         exporter.write(out);
         peer.write(out);
         out.varint(slot);
@@ -255,9 +266,9 @@ void CrossingsJoiner::answer(const net::Peer& asker, ByteReader& in) {
   out.byte(neighbour == neighbours_.end() ? 1 : 0);
   while (!in.done()) {
     out.varint(in.varint());
-    const uint8_t role = in.byte();
+    const auto takes = static_cast<Sort>(in.byte());
     const Name name{net::Peer::read(in), net::Peer::read(in), in.varint(), in.varint()};
-    const std::optional<Value> value = find_export(name, role);
+    const std::optional<Value> value = find_export(name, takes);
     out.byte(!value ? kNothing : value->is_evaluated() ? kEvaluated : kUnevaluated);
     if (!value) continue;
     const Address address = offer(*value, tables.links.id_of(asker));

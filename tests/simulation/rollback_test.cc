@@ -103,6 +103,24 @@ TEST(Snapshots, TheEntriesOfALazyTableOutliveTwoRoots) {
   EXPECT_LT(seconds(time_with_deaths(program, 2, clean / 3, 2)), 1.3 * seconds(clean));
 }
 
+// Each evaluation of that thunk makes memo tables of its own, with 48 entries in all.
+TEST(Snapshots, AThunkThatWasLentOnIsStillOne) {
+  const Program program =
+      Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/alikes/Main.hs", {"memos", "30000"});
+  const Answer answer = program.evaluate();
+  for (const size_t hosts : {1, 3}) {
+    for (int seed = 1; seed <= 4; ++seed) {
+      Trial trial(program, 4, 10ms, {}, seed);
+      ASSERT_TRUE(await_snapshots(trial, 1));
+      replace_all_nodes(trial, hosts);
+      trial.finish();
+      EXPECT_EQ(trial.answer(), answer);
+      EXPECT_EQ(rollbacks(trial), 1);
+      EXPECT_LT(store::counter(trial.stats(), "memo_entries_made"), 60) << hosts << " " << seed;
+    }
+  }
+}
+
 TEST(Snapshots, AJobGetsOnThoughEveryRootDiesYoung) {
   const Program program = workload("queens", {"11", "4"});
   const Duration clean = time_with_deaths(program, 1, {}, 0);
