@@ -11,7 +11,7 @@ on its way back would close a cycle. So the root ran its recipe, though the thir
 
 | Option | Restores, of 48, that made every entry twice |
 | --- | --- |
-| A loan leads to no import | 24 |
+| A loan leads to no import | 22 |
 | The order of nodes | 0 |
 | A count of hops in each loan | Not built. It would also cover every chain through four nodes or more, and adds a byte to each loan |
 
