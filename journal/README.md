@@ -410,6 +410,8 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [Small elements that shared something large did not spill](bug-shared-weight.md)
 - [Thieves were woken in every round, and got nothing](bug-thieves-woken-in-vain.md)
 - [A restore evaluates a thunk twice if it had been lent on](bug-loans-that-were-lent-on.md)
+- [`scancel` left each node's folder behind](bug-scancel-left-folders.md)
+- [Beside one full replica, a user could fill the other two disks](bug-share-judged-by-a-full-replica.md)
 
 ## Targets
 

@@ -28,7 +28,13 @@ void DiskShares::require_room(const std::string& user) {
   if (const auto found = users_.find(user); found != users_.end()) check(*found);
 }
 
+void DiskShares::require_room_for_chunk(const std::string& user) {
+  if (!user.empty()) require_counts(user);
+  require_room(user);
+}
+
 void DiskShares::require_room_for_copy(const std::string& user, uint64_t bytes) {
+  if (bytes > 0) require_counts(user);
   if (merger_.free_bytes(UINT64_MAX) < kReserveBytes + bytes) unavailable("{}", kFullMessage);
   read_page();
   if (const auto found = users_.find(user); found != users_.end()) check(*found, bytes);
@@ -37,7 +43,9 @@ void DiskShares::require_room_for_copy(const std::string& user, uint64_t bytes) 
 void DiskShares::require_room_for_job(const Hash& job) {
   read_page();
   const auto found = folders_.find(job);
-  if (found == folders_.end() || found->second.owner == nullptr) return;
+  const bool has_owner = found != folders_.end() && found->second.owner != nullptr;
+  require_counts(has_owner ? found->second.owner->first : "");
+  if (!has_owner) return;
   const Time now = executor_.now();
   const Time over_since = std::exchange(found->second.over_share_since, std::nullopt).value_or(now);
   try {
@@ -48,6 +56,10 @@ void DiskShares::require_room_for_job(const Hash& job) {
     if (now < over_since + kSettlingTime) unavailable("{}", kFullMessage);
     throw;
   }
+}
+
+void DiskShares::require_counts(const std::string& user) const {
+  if (user != kOperator && ledger_.room() != Room::kPlenty) unavailable("{}", kFullMessage);
 }
 
 void DiskShares::check(const Account& account, uint64_t more_bytes) const {

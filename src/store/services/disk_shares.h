@@ -1,7 +1,8 @@
 // Counts the bytes that each user keeps in the store, and refuses more to one who holds more than is still
 // free. So one user can take half of the disks, and n users who all try get a part in n + 1 each. One thread.
 //
-// The counts follow this replica's log, and are made again in each life, in the background.
+// The counts follow this replica's log, and are made again in each life, in the background. A replica that
+// is short of room leaves chunks out, and so cannot count them. It sends whoever brings one to its peers.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -20,6 +21,8 @@ class DiskShares {
 
   // Throws StoreError: kRefused if there is no room.
   void require_room(const std::string& user);
+  // Likewise, or kUnavailable if this replica cannot tell.
+  void require_room_for_chunk(const std::string& user);
   // Likewise, as if that much more had been stored for the user.
   void require_room_for_copy(const std::string& user, uint64_t bytes);
   // Likewise for the owner of a job. But full disks take nobody's result, whoever has filled them, and give
@@ -46,6 +49,7 @@ class DiskShares {
   Task<> read_log();
   // Returns whether more may follow.
   bool read_page();
+  void require_counts(const std::string& user) const;
   void check(const Account& account, uint64_t more_bytes = 0) const;
   void count(const Record& summary);
   void set_owner(Folder& folder, const std::string& user);

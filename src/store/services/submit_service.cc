@@ -47,7 +47,7 @@ Task<Reply> SubmitService::prepare(Asker asker, Prepare& request) {
 }
 
 Task<> SubmitService::put_input(const net::Identity& identity, PutChunk& request) {
-  shares_.require_room(identity.user);
+  shares_.require_room_for_chunk(identity.user);
   return uploads_.stage(identity.user, chunk_record(upload_folder(identity, request.folder()),
                                                     std::move(*request.mutable_data())));
 }

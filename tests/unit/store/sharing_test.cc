@@ -348,6 +348,24 @@ TEST_F(Sharing, AResultOutlastsAMomentInWhichLessIsFreeThanItsOwnerKeeps) {
   EXPECT_EQ(world.wait(job).error(), "");
 }
 
+// It leaves chunks out, so it counts none.
+TEST_F(Sharing, AReplicaThatIsShortOfRoomLetsNobodyPassTheirShare) {
+  for (size_t replica = 0; replica < kReplicas; ++replica)
+    world.store.disk(replica).plenty_bytes = replica == 0 ? kReserveBytes / 2 : kReserveBytes;
+  world.network.run_for(1s);
+  const JobStatus too_long = world.wait(world.submit({.output_bytes = 2 * kReserveBytes}, ann));
+  EXPECT_THAT(too_long.error(), StartsWith("out of disk: ann keeps"));
+
+  // Each client begins with a replica of its own choice.
+  for (int client = 0; client < 8; ++client) {
+    Request request;
+    request.mutable_put_input()->set_folder("nonce");
+    request.mutable_put_input()->set_data(toy_bytes(std::to_string(client), kChunkBytes));
+    EXPECT_THAT(ask(world.connect(ann.identity), request), StartsWith("69: ann keeps"));
+  }
+  EXPECT_EQ(world.finish(world.submit({}, bob)), Toy().output());
+}
+
 TEST_F(Sharing, PushesAtTheSameMomentGetNumbersOfTheirOwn) {
   std::map<uint64_t, std::string> texts;
   const auto push_one = [&texts](Session& session, Source source) -> Task<> {
