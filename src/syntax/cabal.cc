@@ -35,8 +35,7 @@ class Reader {
     read_options();
     out_.exposed = modules("exposed-modules");
     out_.hidden = modules("other-modules");
-    for (const Word& word : list("reexported-modules"))
-      out_.reexports.emplace_back(without_package(word.text));
+    read_reexports();
     return std::move(out_);
   }
 
@@ -102,6 +101,16 @@ class Reader {
     }
     out_.lookup.packages[out_.package] = out_.version;
     out_.lookup.macros = cabal_macros(out_.package, out_.version);
+  }
+
+  void read_reexports() {
+    for (const auto& [text, position] : list("reexported-modules")) {
+      const size_t colon = text.find(':');
+      if (!is_module_name(without_package(text))) fail(position, "`{}` is not a module's name", text);
+      if (colon != std::string::npos && std::ranges::count(out_.needs, text.substr(0, colon)) == 0)
+        fail(position, "{} is of a package that is not in `build-depends`", text);
+      out_.reexports.push_back(text);
+    }
   }
 
   [[nodiscard]] fs::path inner_folder(const std::string& name, Position position) const {

@@ -23,7 +23,7 @@ struct CabalLibrary {
   std::vector<std::string> hidden;
   std::vector<std::string> needs;  // The packages in `build-depends`.
   std::vector<CabalBound> bounds;
-  std::vector<std::string> reexports;
+  std::vector<std::string> reexports;  // Each with its package and a colon, if the file gives that.
   Lookup lookup;
 };
 

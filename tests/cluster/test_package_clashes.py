@@ -306,3 +306,81 @@ def test_a_file_cannot_expose_what_its_package_hid_or_dropped(cluster, push, pac
     for name, file in [("Clapper", "Clapper.hs"), ("Clapper", "Bell.hs"), ("Chime", "Bell.hs")]:
         assert f"now exposes {name}" in cluster.fails(1, "push", package("bells", Bell=0, **{name: 2}) / file)
     cluster.ok("push", push("bells", Bell="Clapper", Clapper=2) / "Clapper.hs")
+
+
+def test_a_bound_holds_if_a_new_version_moves_a_module_to_another_package(cluster, push, printing):
+    push("lands", Land="Soil", Soil=1)
+    push("atlases", needs="lands <2", Atlas="Land")
+    push("lands", version="2", Land="Soil", Soil=1)
+    assert cluster.ok("eval", printing("Atlas")) == "[1]\n"
+    push("soils", Soil=77)
+    push("lands", needs="soils", version="2.1", Land="Soil")
+    assert "atlases.cabal:7: " in cluster.fails(1, "eval", printing("Atlas"))
+    assert cluster.ok("eval", "--pin=Atlas=1", printing("Atlas")) == "[1]\n"
+
+
+def test_a_bound_holds_for_what_a_dependency_comes_to_need(cluster, push, printing):
+    push("inches", Inch=1)
+    push("levers", Lever=1)
+    push("cranes", needs="levers, inches <2, ropes <2", Crane="Lever")
+    push("inches", version="2", Inch=77)
+    push("ropes", version="2", Cord=0)
+    push("levers", needs="inches", Lever=2)
+    assert cluster.ok("eval", printing("Crane")) == "[2]\n"
+    for needs, value in [("inches", "Inch"), ("inches >=2", 77), ("ropes >=2", 77)]:
+        push("levers", needs=needs, Lever=value)
+        assert "`build-depends` has " in cluster.fails(1, "eval", printing("Crane"))
+
+
+def test_a_bound_holds_for_a_module_with_no_version_that_a_dependency_imports(cluster, push, package, printing, program):
+    cluster.ok("push", program(module_text("Wax", 77), "plain/Wax.hs").parent)
+    push("stamps", Stamp=1)
+    letters = push("letters", needs="stamps, waxes <2", Letter="Stamp")
+    push("stamps", needs="waxes", Stamp="Wax")
+    for words in (["eval", printing("Letter")], ["push", letters]):
+        assert "Wax=1, which could be of waxes" in cluster.fails(1, *words)
+
+
+def test_the_bounds_of_a_package_that_exports_a_module_again_hold(cluster, push, printing):
+    again = {"fields": "reexported-modules: Dial", "Front": 0}
+    push("dials", Dial=1)
+    push("fronts", needs="dials <2", **again)
+    push("spires", needs="fronts <3", Spire="Dial")
+    push("dials", version="2", Dial=77)
+    assert "fronts.cabal:7: " in cluster.fails(1, "eval", printing("Spire"))
+    push("fronts", version="3", needs="dials", **again)
+    assert "fronts.cabal:7: " in cluster.fails(1, "eval", printing("Spire"))
+    push("fronts", version="2", Front=0)
+    assert "no longer export" in cluster.fails(1, "eval", printing("Spire"))
+    push("fronts", version="2.1", needs="dials", **again)
+    assert cluster.ok("eval", printing("Spire")) == "[77]\n"
+
+
+def test_a_module_that_is_exported_again_is_of_the_package_that_is_named(cluster, push, package, program):
+    cluster.ok("push", program(module_text("Nail", 1), "plain/Nail.hs").parent)
+    push("irons", Nail=77)
+    push("chests", needs="coppers, irons", fields="reexported-modules: coppers:Nail", Chest=0)
+    assert "is of the package irons" in cluster.fails(1, "push", package("huts", needs="chests", Hut="Nail"))
+    assert "chests.cabal:8" in cluster.fails(1, "push", package("chests", fields="reexported-modules: irons:Nail", Chest=0))
+
+
+def test_a_file_that_copies_the_newest_version_is_judged_as_that(cluster, push, printing, program):
+    push("reeds", Reed=1)
+    push("oboes", needs="reeds <2", Oboe="Reed")
+    program(module_text("Reed", 77), "Reed.hs")
+    push("reeds", version="2", Reed=77)
+    assert "oboes.cabal:7: " in cluster.fails(1, "eval", printing("Oboe"))
+    push("marshes", Reed=77)
+    assert "the package marshes" in cluster.fails(1, "eval", printing("Oboe"))
+    push("reeds", version="1.1", Reed=77)
+    assert cluster.ok("eval", printing("Oboe")) == "[77]\n"
+
+
+def test_a_file_that_is_a_copy_does_not_lead_into_another_package(cluster, push, printing, program):
+    push("harps", Harp="Frame", Frame="Peg", Peg=1)
+    program(module_text("Frame", "Peg"), "Frame.hs")
+    assert cluster.ok("eval", printing("Harp")) == "[1]\n"
+    push("tents", Peg=77)
+    assert "Harp=1 imports Peg=1 of its own package" in cluster.fails(1, "eval", printing("Harp"))
+    program(module_text("Peg", 2), "Peg.hs")
+    assert cluster.ok("eval", printing("Harp")) == "[2]\n"

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "store/library_names.h"
+#include "store/services/build_plan.h"
 #include "store/services/package_identity.h"
 #include "store/services/version_bounds.h"
 #include "store/store_error.h"
@@ -67,7 +68,10 @@ void refuse_dropped_import(const Push& push, const ModuleRecord& taken) {
 class Dependencies {
  public:
   Dependencies(ModuleRecords& records, const std::string& user, const CabalFile& cabal)
-      : records_(records), user_(user), cabal_(cabal) {}
+      : records_(records), user_(user), cabal_(cabal) {
+    record_.mutable_version()->set_owner(user);
+    *record_.mutable_cabal() = cabal;
+  }
 
   void check(const Source& importer, const ModuleRecord& taken) {
     const std::string& name = taken.source().module();
@@ -130,6 +134,17 @@ class Dependencies {
     }
   }
 
+  // The modules that the imports lead to need not be of those newest pushes.
+  void check_modules(const Push& push, const Program& program) {
+    BuildPlans::Sources pushed;
+    for (int i = push.sources_size(); i < program.sources_size(); ++i)
+      pushed[program.sources(i).module()] = &program.sources(i);
+    std::vector<ModuleRecord> importers(push.sources_size(), record_);
+    for (int i = 0; i < push.sources_size(); ++i) *importers[i].mutable_source() = program.sources(i);
+    if (const auto obstacle = BuildPlans(records_, std::move(pushed), {}).obstacle(importers))
+      reject("{}: push versions that agree, or mend `build-depends`", *obstacle);
+  }
+
   // A package may list such a name, though it cannot push it.
   void check_library_import(const Source& importer, const std::string& name) {
     if (is_left_out(name))
@@ -155,10 +170,8 @@ class Dependencies {
   }
 
   bool may_expose(const std::string& package, const std::string& module) {
-    const auto exposes = [&](const ModuleRecord& seal) { return siblings_of(seal).contains(module); };
-    if (const std::optional<ModuleRecord> own = records_.newest(seal_of(user_, package)))
-      return exposes(*own);
-    return std::ranges::any_of(records_.newest_ending_with(seal_of("", package)), exposes);
+    return std::ranges::any_of(newest_seals(records_, user_, package),
+                               [&](const ModuleRecord& seal) { return siblings_of(seal).contains(module); });
   }
 
   // For a module that the importer's package lists: it came with the importer, or the package has pushed it.
@@ -183,27 +196,18 @@ class Dependencies {
   void refuse_unknown_version(const ModuleRecord& taken, const std::set<std::string>& visible) {
     for (const VersionBound& bound : cabal_.bounds()) {
       const std::string& package = bound.package();
-      if (!visible.contains(package) || is_home_package(package) || has_seal(package)) continue;
-      reject(
-          "{0}, but {1}, which could be of {2}, was pushed with no record of its version: push {2} with its "
-          "Cabal file, or remove the bound",
-          describe(bound), describe(taken.source()), package);
+      if (!visible.contains(package) || !is_of_unknown_version(records_, package)) continue;
+      reject("{}: push {} with its Cabal file, or remove the bound",
+             describe_unknown_version(bound, taken.source()), package);
     }
   }
 
   // Those that an import of the module may mean.
   std::set<std::string> packages_for(const std::string& module) {
     if (is_left_out(module)) return {cabal_.name()};
-    std::set<std::string> visible;
-    std::vector<std::string> names(cabal_.needs().begin(), cabal_.needs().end());
-    for (size_t i = 0; i < names.size(); ++i) {
-      if (!visible.insert(names[i]).second) continue;
-      for (const ModuleRecord& seal : records_.newest_ending_with(seal_of("", names[i]))) {
-        if (std::ranges::count(seal.cabal().reexports(), module) > 0)
-          names.insert(names.end(), seal.cabal().needs().begin(), seal.cabal().needs().end());
-      }
-    }
-    return visible;
+    return visible_packages(record_, module, [&](const std::string& owner, const std::string& package) {
+      return newest_seals(records_, owner, package);
+    });
   }
 
   // An earlier release may have stored the package that is meant, with no seal.
@@ -225,6 +229,7 @@ class Dependencies {
   ModuleRecords& records_;
   const std::string& user_;
   const CabalFile& cabal_;
+  ModuleRecord record_;                        // What all of the push's will share.
   std::map<std::string, std::string> owners_;  // By package.
 };
 
@@ -250,6 +255,7 @@ void check_imports_of_push(ModuleRecords& records, const Compiler& compiler, con
     }
   }
   dependencies.check_plan();
+  dependencies.check_modules(push, program);
   for (int i = push.sources_size(); i < program.sources_size(); ++i)
     refuse_dropped_import(push, records.load(program.sources(i).module(), program.sources(i).version()));
 }

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "store/services/build_plan.h"
 #include "store/services/package_identity.h"
-#include "store/services/version_bounds.h"
 #include "store/store_error.h"
 
 namespace lazuli::store {
@@ -60,37 +60,50 @@ void PackageRules::check_program(const Program& program, int own_sources, const 
 }
 
 void PackageRules::keep_packages_whole(const Program& program, int own_sources, const PinDemands& demands) {
-  Sources files;
-  Sources pushed;
-  for (int i = 0; i < program.sources_size(); ++i)
-    (i < own_sources ? files : pushed)[program.sources(i).module()] = &program.sources(i);
+  std::map<std::string, Source> files;
+  Sources modules;
+  for (int i = 0; i < program.sources_size(); ++i) {
+    const Source& source = program.sources(i);
+    modules[source.module()] = &source;
+    if (i >= own_sources) continue;
+    Source& file = files[source.module()] = source;
+    file.clear_version();
+    modules[source.module()] = &file;
+  }
   // A file that a pin demands is a copy of that version.
   for (const auto& [name, demand] : demands) {
-    if (files.erase(name) > 0 && demand.source.version() != 0) pushed[name] = &demand.source;
+    if (files.erase(name) == 0) continue;
+    modules.erase(name);
+    if (demand.source.version() != 0) modules[name] = &demand.source;
   }
+  Importers importers;
   for (int i = own_sources; i < program.sources_size(); ++i) {
     const Source& source = program.sources(i);
     if (demands.contains(source.module())) continue;
     const ModuleRecord importer = records_.load(source.module(), source.version());
     for (const std::string& name : source.imports()) {
-      if (!importer.package().empty() && files.contains(name)) check_file(importer, *files.at(name));
-      if (!files.contains(name)) check_library_name(importer, name, pushed.contains(name), demands);
+      if (!importer.package().empty() && files.contains(name)) check_file(importer, files.at(name));
+      if (!files.contains(name)) check_library_name(importer, name, modules.contains(name), demands);
     }
-    check_versions(importer, pushed, demands);
-    check_bounds(importer, pushed, demands);
+    importers[importer.package()].push_back(importer);
   }
+  for (const auto& [push, records] : importers) {
+    for (const ModuleRecord& importer : records) check_versions(importer, modules, demands);
+  }
+  check_plans(importers, modules, demands);
 }
 
-// A file may only be a copy of what the package would get without it, or got when it was pushed.
-void PackageRules::check_file(const ModuleRecord& importer, const Source& file) {
+// A file may only be a copy of what the package got when it was pushed, or of the newest version. It then
+// gains that number, to be judged as that version would be.
+void PackageRules::check_file(const ModuleRecord& importer, Source& file) {
   Source meant;
   meant.set_module(file.module());
   for (const ModuleVersion& import : importer.imports().versions()) {
     if (import.module() != file.module()) continue;
     meant = records_.load(import.module(), import.version()).source();
-    if (file.text() == meant.text() ||
-        file.text() == records_.newest(file.module()).value_or(ModuleRecord()).source().text())
-      return;
+    if (file.text() == meant.text()) return;
+    const Source newest = records_.newest(file.module()).value_or(ModuleRecord()).source();
+    if (file.text() == newest.text()) return file.set_version(newest.version());
   }
   reject(
       "{} imports {}{}, which differs from the program's own {}: rename that module, or have a file for {} "
@@ -102,8 +115,8 @@ void PackageRules::check_file(const ModuleRecord& importer, const Source& file) 
 
 // An import may move to a version that a pin names, that was pushed alone, or that is of the same package,
 // though not to an earlier push of the importer's own. Any other must be a copy, and its imports are then
-// judged as the importer's.
-void PackageRules::check_versions(const ModuleRecord& importer, const Sources& pushed,
+// judged as the importer's. So are those of a file that is a copy.
+void PackageRules::check_versions(const ModuleRecord& importer, const Sources& modules,
                                   const PinDemands& demands) {
   const Source& source = importer.source();
   std::map<std::string, uint64_t> unchecked;
@@ -112,13 +125,18 @@ void PackageRules::check_versions(const ModuleRecord& importer, const Sources& p
   std::vector<std::string> names(source.imports().begin(), source.imports().end());
   for (size_t i = 0; i < names.size(); ++i) {
     const auto recorded = unchecked.extract(names[i]);
-    if (recorded.empty() || !pushed.contains(recorded.key())) continue;
+    if (recorded.empty() || !modules.contains(recorded.key())) continue;
     const std::string& name = recorded.key();
-    const Source& taken = *pushed.at(name);
+    const Source& taken = *modules.at(name);
     const auto demand = demands.find(name);
     if (taken.version() == recorded.mapped() || (demand != demands.end() && demand->second.is_named))
       continue;
     const ModuleRecord meant = records_.load(name, recorded.mapped());
+    if (taken.version() == 0) {
+      if (!importer.package().empty() && meant.source().text() == taken.text())
+        names.insert(names.end(), taken.imports().begin(), taken.imports().end());
+      continue;
+    }
     const ModuleRecord other = records_.load(name, taken.version());
     const bool is_own = came_with(importer, name);
     const std::optional<std::string> stranger = as_stranger(other, meant, importer);
@@ -142,32 +160,21 @@ void PackageRules::check_versions(const ModuleRecord& importer, const Sources& p
   }
 }
 
-// The push was checked against the versions that it records, direct or not. Copies of those are as good, and
-// a push that a pin names is the user's choice.
-void PackageRules::check_bounds(const ModuleRecord& importer, const Sources& pushed,
-                                const PinDemands& demands) {
-  if (importer.cabal().needs().empty()) return;
-  for (const ModuleVersion& recorded : importer.imports().versions()) {
-    const std::string& name = recorded.module();
-    if (!pushed.contains(name) || pushed.at(name)->version() == recorded.version() ||
-        !within_bounds_.emplace(importer.package(), name).second)
-      continue;
-    const ModuleRecord taken = records_.load(name, pushed.at(name)->version());
-    const CabalFile& cabal = taken.cabal();
-    const std::optional<std::string> bound = unmet_bound(importer.cabal(), cabal.name(), cabal.version());
-    if (!bound || taken.source().text() == records_.load(name, recorded.version()).source().text()) continue;
-    const auto is_pinned = [&](const std::string& sibling) {
-      const auto demand = demands.find(sibling);
-      return demand != demands.end() && demand->second.is_named &&
-             demand->second.source.version() == taken.source().version();
-    };
-    if (std::ranges::any_of(taken.package_modules(), is_pinned)) continue;
-    const std::string& owner = importer.version().owner();
-    if (taken.version().owner() != owner && records_.newest(seal_of(owner, cabal.name()))) continue;
-    reject(
-        "{0}, but {1} would get {2}, of {3}-{4}: add --pin {1}, or push versions of {3} and {5} that agree",
-        *bound, describe(importer.source()), describe(taken.source()), cabal.name(), cabal.version(),
-        importer.cabal().name());
+// See Note [Plans].
+void PackageRules::check_plans(const Importers& importers, const Sources& modules,
+                               const PinDemands& demands) {
+  std::set<std::string> pinned;
+  for (const auto& [name, demand] : demands) {
+    if (demand.is_named && modules.contains(name)) pinned.insert(name);
+  }
+  BuildPlans plans(records_, modules, std::move(pinned));
+  for (const auto& [push, records] : importers) {
+    if (records.front().cabal().name().empty()) continue;
+    if (const std::optional<std::string> obstacle = plans.obstacle(records)) {
+      std::string pins;
+      for (const ModuleRecord& record : records) pins += " --pin " + describe(record.source());
+      reject("{}: add{}, or push versions that agree", *obstacle, pins);
+    }
   }
 }
 

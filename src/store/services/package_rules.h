@@ -2,13 +2,14 @@
 // version. One thread, straight after catching up. All throw StoreError.
 //
 // A pushed module means the package that the import came from when it was pushed, which build_depends.h
-// checks, at a version within its bounds. And every importer means a package that still exposes the module.
+// checks, at a version that Cabal could choose. And every importer means a package that still exposes the
+// module.
 #pragma once
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
+#include <vector>
 
 #include "store/services/module_records.h"
 
@@ -33,19 +34,18 @@ class PackageRules {
   std::optional<Source> possible_heir(const ModuleRecord& push, const std::string& name);
 
  private:
-  using Sources = std::map<std::string, const Source*>;
+  using Sources = std::map<std::string, const Source*>;                // Of version 0 for a file.
+  using Importers = std::map<std::string, std::vector<ModuleRecord>>;  // By the hash of their push.
 
   void keep_packages_whole(const Program& program, int own_sources, const PinDemands& demands);
-  void check_file(const ModuleRecord& importer, const Source& file);
-  void check_versions(const ModuleRecord& importer, const Sources& pushed, const PinDemands& demands);
-  void check_bounds(const ModuleRecord& importer, const Sources& pushed, const PinDemands& demands);
+  void check_file(const ModuleRecord& importer, Source& file);
+  void check_versions(const ModuleRecord& importer, const Sources& modules, const PinDemands& demands);
+  void check_plans(const Importers& importers, const Sources& modules, const PinDemands& demands);
   void refuse_stale(const Program& program, int own_sources, const PinDemands& demands);
   // Those of its package that later pushes no longer expose, each with what became of it.
   std::map<std::string, std::string> withdrawn_since(const ModuleRecord& module);
 
   ModuleRecords& records_;
-  // The imports whose bounds have been checked, after the hash of the importer's push.
-  std::set<std::pair<std::string, std::string>> within_bounds_;
 };
 
 }  // namespace lazuli::store

@@ -21,6 +21,11 @@ std::string describe(const VersionBound& bound) {
   return fmt::format("{}: `build-depends` has {} {}", bound.place(), bound.package(), bound.range());
 }
 
+std::string describe_unknown_version(const VersionBound& bound, const Source& module) {
+  return fmt::format("{}, but {}={}, which could be of {}, was pushed with no record of its version",
+                     describe(bound), module.module(), module.version(), bound.package());
+}
+
 std::optional<std::string> unmet_bound(const CabalFile& cabal, const std::string& package,
                                        const std::string& version) {
   for (const VersionBound& bound : cabal.bounds()) {

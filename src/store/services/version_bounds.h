@@ -13,6 +13,8 @@ void require_readable_bounds(const CabalFile& cabal);
 
 // For a message, with its line.
 std::string describe(const VersionBound& bound);
+// The same, if the module could be of that package.
+std::string describe_unknown_version(const VersionBound& bound, const Source& module);
 
 // What `cabal` asks of the package, if the version is not that. An empty version is not known, and meets no
 // bound.
