@@ -177,9 +177,10 @@ struct Notation {
   int precedence = 0;  // It needs parentheses where the context's is higher.
 };
 
-bool is_operator(Name name) {
-  return syntax::classify(syntax::decode_utf8(name.text()).code) == syntax::CharClass::Symbol;
+bool is_operator(std::string_view name) {
+  return syntax::classify(syntax::decode_utf8(name).code) == syntax::CharClass::Symbol;
 }
+bool is_operator(Name name) { return is_operator(name.text()); }
 
 std::string as_prefix(Name name) { return format(fmt::runtime(is_operator(name) ? "({})" : "{}"), name); }
 
@@ -235,12 +236,13 @@ std::string derive_show(const Entity& type) {
   return text;
 }
 
-// A list of strings.
-std::string lexemes_of(std::string_view text) {
+// A list of strings. `lex` knows no MagicHash, so to it the end of `C#` is an operator.
+std::string lexemes_of(std::string_view text, bool splits_hash = true) {
   constexpr std::string_view kSpecial = " (),{}`";
   std::string list;
   while (!text.empty()) {
-    const std::string lexeme(text.substr(0, std::max<size_t>(text.find_first_of(kSpecial), 1)));
+    std::string lexeme(text.substr(0, std::max<size_t>(text.find_first_of(kSpecial), 1)));
+    if (splits_hash && lexeme.ends_with('#') && !is_operator(lexeme)) lexeme.pop_back();
     if (lexeme != " ") list += quoted(lexeme) + " : ";
     text.remove_prefix(lexeme.size());
   }
@@ -248,6 +250,8 @@ std::string lexemes_of(std::string_view text) {
 }
 
 std::string derive_read(const Entity& type) {
+  const auto constants =
+      std::ranges::count_if(type.members, [](const Entity* one) { return arity(*one) == 0; });
   std::string list;
   for (const Entity* constructor : type.members) {
     const Notation notation = notation_of(*constructor);
@@ -257,7 +261,9 @@ std::string derive_read(const Entity& type) {
           format("(readField {} {} {})", lexemes_of(notation.texts[i]), notation.field_precedence, parser);
     int64_t precedence = constructor->fields.empty() ? notation.precedence : kApplicationPrecedence + 1;
     if (arity(*constructor) == 0) precedence = INT64_MAX;
-    list += format("readConstructor {} {} {} : ", precedence, lexemes_of(notation.texts.back()), parser);
+    // GHC looks for each of several constants as one lexeme.
+    const std::string last = lexemes_of(notation.texts.back(), arity(*constructor) > 0 || constants == 1);
+    list += format("readConstructor {} {} {} : ", precedence, last, parser);
   }
   return format("readPrec = readDerived ({}[])\nreadListPrec = readListPrecDefault\n", list);
 }
