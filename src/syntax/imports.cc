@@ -47,6 +47,7 @@ ModuleSummary summarise_module(const std::string& file_name, std::string_view te
   const SourceFile file(file_name, text, SourceFile::Origin::User);
   const Module* module = Parser(file, arena).module(Parser::Extent::Imports);
   ModuleSummary summary{.name = std::string(module->name.text())};
+  summary.has_implicit_prelude = !module->extensions.has(Extension::NoImplicitPrelude);
   absl::flat_hash_set<Name> seen;
   for (const Import& import : module->imports) {
     if (seen.insert(import.module_name).second) summary.imports.emplace_back(import.module_name.text());

@@ -16,6 +16,7 @@ namespace lazuli::syntax {
 struct ModuleSummary {
   std::string name;                  // "Main" if the file has no header.
   std::vector<std::string> imports;  // In order, without repeats. The implicit Prelude is not listed.
+  bool has_implicit_prelude = false;
 };
 
 // Reads the header and the imports. A file name that ends in ".lhs" marks a literate file.

@@ -332,7 +332,7 @@ def test_a_bound_holds_for_what_a_dependency_comes_to_need(cluster, push, printi
         assert "`build-depends` has " in cluster.fails(1, "eval", printing("Crane"))
 
 
-def test_a_bound_holds_for_a_module_with_no_version_that_a_dependency_imports(cluster, push, package, printing, program):
+def test_a_bound_holds_for_an_indirect_import_with_no_version(cluster, push, package, printing, program):
     cluster.ok("push", program(module_text("Wax", 77), "plain/Wax.hs").parent)
     push("stamps", Stamp=1)
     letters = push("letters", needs="stamps, waxes <2", Letter="Stamp")
@@ -361,7 +361,8 @@ def test_a_module_that_is_exported_again_is_of_the_package_that_is_named(cluster
     push("irons", Nail=77)
     push("chests", needs="coppers, irons", fields="reexported-modules: coppers:Nail", Chest=0)
     assert "is of the package irons" in cluster.fails(1, "push", package("huts", needs="chests", Hut="Nail"))
-    assert "chests.cabal:8" in cluster.fails(1, "push", package("chests", fields="reexported-modules: irons:Nail", Chest=0))
+    chests = package("chests", fields="reexported-modules: irons:Nail", Chest=0)
+    assert "chests.cabal:8" in cluster.fails(1, "push", chests)
 
 
 def test_a_file_that_copies_the_newest_version_is_judged_as_that(cluster, push, printing, program):
@@ -384,3 +385,25 @@ def test_a_file_that_is_a_copy_does_not_lead_into_another_package(cluster, push,
     assert "Harp=1 imports Peg=1 of its own package" in cluster.fails(1, "eval", printing("Harp"))
     program(module_text("Peg", 2), "Peg.hs")
     assert cluster.ok("eval", printing("Harp")) == "[2]\n"
+
+
+def test_a_bound_holds_though_its_owner_later_has_a_package_of_that_name(cluster, push, package, printing):
+    cluster.ok("push", "--user=amy", package("kits", Awl=1))
+    push("shoes", needs="kits <2", Shoe="Awl")
+    push("kits", Brush=1)
+    cluster.ok("push", "--user=amy", package("kits", version="2", Awl=77))
+    assert "shoes.cabal:7: " in cluster.fails(1, "eval", printing("Shoe"))
+    cluster.ok("push", "--user=amy", package("belts", needs="kits", Belt="Awl"))
+    push("suits", needs="kits <2, belts", Suit="Belt", Hat="Brush")
+    cluster.ok("push", "--user=amy", package("kits", version="2", Awl=2))
+    assert cluster.ok("eval", printing("Suit")) == "[2]\n"
+
+
+def test_a_programs_prelude_does_not_replace_that_of_a_package(cluster, push, package, printing, program):
+    push("flutes", Flute=1)
+    lutes = package("lutes", fields="default-extensions: NoImplicitPrelude", Lute=0)
+    program("module Lute where\nimport Data.Int\nvalue = 2 :: Int\n", "lutes/Lute.hs")
+    cluster.ok("push", lutes)
+    program("module Prelude (print, Int) where\nimport Data.Int\nimport System.IO\n", "Prelude.hs")
+    assert "Flute=1 imports the library's Prelude" in cluster.fails(1, "eval", printing("Flute"))
+    assert cluster.ok("eval", printing("Lute")) == "[2]\n"

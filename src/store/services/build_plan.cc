@@ -145,10 +145,19 @@ class BuildPlans::Search {
                                [&](const ModuleRecord* one) { return one->package() == push.package(); });
   }
 
-  // Whether that is the package which its name means in the asker's `build-depends`.
+  // Whether that may be the package which its name means in the asker's `build-depends`. An owner's own comes
+  // first, but only if it was there when the asker was pushed.
   bool means(const ModuleRecord& asker, const ModuleRecord& push) {
-    return owner_of(asker) == owner_of(push) ||
-           !plans_.records_.newest(seal_of(owner_of(asker), push.cabal().name()));
+    const std::string& owner = owner_of(asker);
+    const std::string& package = push.cabal().name();
+    if (owner == owner_of(push) || !plans_.records_.newest(seal_of(owner, package))) return true;
+    if (asker.package().empty()) return false;  // It is being pushed now.
+    return std::ranges::none_of(asker.package_modules(), [&](const std::string& name) {
+      const auto& imports = plans_.load(name, asker.source().version()).imports().versions();
+      return std::ranges::any_of(imports, [&](const ModuleVersion& import) {
+        return is_of_package(plans_.load(import.module(), import.version()), owner, package);
+      });
+    });
   }
 
   [[nodiscard]] bool is_pinned(const ModuleRecord& push) const {

@@ -5,12 +5,22 @@
 #include "store/services/build_plan.h"
 #include "store/services/package_identity.h"
 #include "store/store_error.h"
+#include "syntax/imports.h"
 
 namespace lazuli::store {
 namespace {
 
 bool came_with(const ModuleRecord& module, const std::string& name) {
   return siblings_of(module).contains(name);
+}
+
+// The list of its imports leaves that out.
+bool has_implicit_prelude(const Source& pushed) {
+  try {
+    return syntax::summarise_module(pushed.file_name(), pushed.text()).has_implicit_prelude;
+  } catch (const Error&) {
+    return false;  // The compiler reports it.
+  }
 }
 
 // As as_other_package, for an importer that was pushed with `meant`, and would get `other`.
@@ -85,6 +95,8 @@ void PackageRules::keep_packages_whole(const Program& program, int own_sources, 
       if (!importer.package().empty() && files.contains(name)) check_file(importer, files.at(name));
       if (!files.contains(name)) check_library_name(importer, name, modules.contains(name), demands);
     }
+    if (!importer.package().empty() && files.contains("Prelude") && has_implicit_prelude(source))
+      check_file(importer, files.at("Prelude"));
     importers[importer.package()].push_back(importer);
   }
   for (const auto& [push, records] : importers) {

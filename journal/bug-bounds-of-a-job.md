@@ -1,0 +1,30 @@
+# A job got versions that a bound excluded
+
+Case `cabal-1`, found by the tester of Cabal packages, a model. The fixer, a model, found the last three rows.
+
+**How it showed.** Each job saved another answer than Cabal's, with exit 0.
+
+| After the importer was pushed | Why it passed |
+| --- | --- |
+| A dependency's next version kept a module's text, and moved that module's import to a new package | The text made it a copy, and no bound named the new package |
+| A dependency began to import a package that the importer bounds | Only recorded imports were checked |
+| A module left the bounds of the package that exports it again | Only the importer's own bounds were checked |
+| The importer's owner pushed an unrelated package with a dependency's name | The bound was taken to mean that one |
+| A dependency came to need a version that the importer excludes, or ceased to export a module again | Only imports were checked |
+| The job had a file with the newest text of an import | A file was not judged as the version that it copies |
+| It had a file with the recorded text, whose own import had moved to another package | The check stopped at a file |
+
+**Cause.** A job's check compared single imports with single bounds. Cabal's rule is about the whole build.
+
+**Fix.** `build_plan.cc` looks for one push of each package that is needed, which together meet all bounds and give the job's modules: see Note [Plans]. It runs for each push that a job imports from,
+if any module that this leads to has changed, and for a new push. A name in `build-depends` excludes other users' packages only if the push imported from its owner's own.
+
+| Option | Why not |
+| --- | --- |
+| Demand what a new push must meet: the newest push of every package | It refuses a job when a package that gives it no module moves on, though Cabal builds the same code |
+| Choose the modules from the plan | A program has one module of each name, so its meaning would depend on its other imports |
+
+**Cost.** After a change, a job reads the records of all that the importer leads to, and each seal of the packages that it needs but takes nothing from. The search gives up, and refuses, after 1,000 tries.
+A copy from outside the bounds is refused once a module below it changes, even if Cabal would build the same texts.
+
+**Tests.** In `tests/cluster/test_package_clashes.py`: `test_a_bound_holds_*`, `test_the_bounds_of_a_package_that_exports*`, `test_a_file_that_copies*` and `test_a_file_that_is_a_copy*`.
