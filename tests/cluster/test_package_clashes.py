@@ -407,3 +407,10 @@ def test_a_programs_prelude_does_not_replace_that_of_a_package(cluster, push, pa
     program("module Prelude (print, Int) where\nimport Data.Int\nimport System.IO\n", "Prelude.hs")
     assert "Flute=1 imports the library's Prelude" in cluster.fails(1, "eval", printing("Flute"))
     assert cluster.ok("eval", printing("Lute")) == "[2]\n"
+
+
+def test_a_file_in_the_place_of_a_packages_module_is_of_no_other(cluster, push, printing, program):
+    push("drums", Drum=1)
+    push("bands", needs="drums <2, unpushed <2", Band="Drum")
+    cluster.ok("push", program(module_text("Drum", 2), "alone/Drum.hs"))
+    assert cluster.ok("eval", printing("Band")) == "[2]\n"

@@ -194,6 +194,9 @@ class BuildPlans::Search {
   // A module with no package's name may be of any package that its importer needs, and that has no seal.
   bool has_no_unknown_version(const std::string& name) {
     if (!taken(name).cabal().name().empty() || plans_.pinned_.contains(name)) return true;
+    // It is then a file that its owner has pushed in the place of that package's module.
+    if (recorded_.contains(name) && !plans_.load(name, recorded_.at(name)).cabal().name().empty())
+      return true;
     for (const std::string& importer : imported_by_.at(name)) {
       if (!plans_.modules_.contains(importer) || plans_.modules_.at(importer)->version() == 0) continue;
       for (const ModuleRecord* asker : plan_) {
