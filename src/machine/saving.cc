@@ -36,6 +36,7 @@ TaskId Machine::restore(SavedTask saved) {
   self().stack_bytes -= task.stack.bytes();
   task.stack.restore(std::move(saved.stack));
   self().stack_bytes += task.stack.bytes();
+  memo_.note_restored(id);
   return id;
 }
 

@@ -3,6 +3,16 @@
 #include <algorithm>
 
 namespace lazuli::memo {
+namespace {
+
+void for_each_call(const OpenEntries& open, absl::FunctionRef<void(uint32_t task, uint64_t table)> see) {
+  open.for_each([&](const OpenEntry& entry) {
+    if (!entry.thunk.is_evaluated() && entry.thunk.header().is_blackhole())
+      see(entry.thunk.header().task(), entry.table);
+  });
+}
+
+}  // namespace
 
 void Recursion::leave(Digest key, bool counts) {
   --depth_;
@@ -21,15 +31,20 @@ double Recursion::repetition() const {
 }
 
 // A task that has failed, or been split, has left its depth too high. So that is counted afresh.
-void Recursions::watch(const OpenEntries& open) {
+void Recursions::watch(const OpenEntries& open, absl::FunctionRef<bool(uint64_t table)> exists) {
   const auto has_ended = [](const auto& each) { return each.second.depth_ == 0; };
   absl::erase_if(all_, has_ended);
   for (auto& [name, recursion] : all_) recursion.depth_ = 0;
-  open.for_each([&](const OpenEntry& entry) {
-    if (!entry.thunk.is_evaluated() && entry.thunk.header().is_blackhole())
-      ++all_[{entry.thunk.header().task(), entry.table}].depth_;
-  });
+  for_each_call(open, [&](uint32_t task, uint64_t table) { ++all_[{task, table}].depth_; });
+  for (auto& [name, recursion] : all_) {
+    if (have_unseen_calls_.contains(name.first) && exists(name.second)) ++recursion.depth_;
+  }
   absl::erase_if(all_, has_ended);
+}
+
+void Recursions::lose_sight_of(const OpenEntries& open) {
+  all_ = {};
+  for_each_call(open, [&](uint32_t task, uint64_t /*table*/) { note_unseen_calls(task); });
 }
 
 }  // namespace lazuli::memo

@@ -6,10 +6,14 @@
 // no entry twice. So once needed entries have been dropped, each such call that is under way counts its
 // *repetition*: the evaluations that had a miss of their own, for each different key that it has made.
 // Once that is over 2, what it makes also goes to the table's Archive, if the job has a disk.
+//
+// Calls are found by their OpenEntries, which neither a snapshot nor a dropped table keeps. A task that may
+// have lost some is taken to be within one more call than is seen. If it is not, that costs only writes.
 #pragma once
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
 #include <utility>
@@ -53,9 +57,13 @@ class Recursions {
     return found == all_.end() || found->second.depth_ == 0 ? nullptr : &found->second;
   }
   // Watches the calls that are under way now, until they end. It needs a pause.
-  void watch(const OpenEntries& open);
+  void watch(const OpenEntries& open, absl::FunctionRef<bool(uint64_t table)> exists);
+  // These two need one too. The second is for entries that are about to be dropped.
+  void note_unseen_calls(uint32_t task) { have_unseen_calls_.insert(task); }
+  void lose_sight_of(const OpenEntries& open);
 
  private:
+  absl::flat_hash_set<uint32_t> have_unseen_calls_;  // Tasks. Later ones with the same ids pass for them.
   absl::flat_hash_map<std::pair<uint32_t, uint64_t>, Recursion> all_;
 };
 

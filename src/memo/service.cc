@@ -364,10 +364,10 @@ bool Service::shed() {
 
 void Service::drop_tables() {
   const std::scoped_lock lock(mutex_);
+  recursions_.lose_sight_of(open_);
   open_.visit(SIZE_MAX / 2, [&](OpenEntry& entry) { open_.end(entry, {}); });
   for (Desk& desk : desks_) desk.recent = {};
   young_ = {};
-  recursions_ = {};
   newcomers_.clear();
   owned_.clear();
   while (!tables_.empty()) {
@@ -399,7 +399,7 @@ void Service::thin_to(size_t bytes) {
   for (const bool keeps_needed : {true, false}) {
     if (!is_over()) break;
     if (!keeps_needed) {
-      recursions_.watch(open_);
+      recursions_.watch(open_, [&](uint64_t table) { return tables_.contains(table); });
       for (const auto& [number, table] : tables_) tend_archive(*table);
     }
     std::priority_queue<std::pair<size_t, size_t>> largest;

@@ -74,6 +74,8 @@ class Service : private heap::Roots {
   bool shed();
   void drop_tables();
   [[nodiscard]] Counts counts() const;
+  // For a task from a snapshot. Not while any task runs.
+  void note_restored(uint32_t task) { recursions_.note_unseen_calls(task); }
 
   // In a collection: the entries under way that it has not kept so far can no longer be found.
   void forget_unreached(const heap::Collector& collector);

@@ -15,6 +15,12 @@ program "own" n = take n (parMap rseq (\k -> memoFix (\self s -> orders self s +
 program "shared" n = let f = memoFix orders in take n (parMap rseq (\k -> f (shiftL (bit k - 1) (max 0 (k - n) * 3))) [1 .. 24])
 program "alone" n = [memoFix orders (bit n - 1)]
 program "long" n = take 1 (memoFix (\self s -> replicate 150 (orders ((.&. 0xffffff) . head . self) s + bit 62)) (bit n - 1))
+program "layers" n = take 1 (memoFix step (8, 0))
+  where step self (depth, i) = replicate 150 (bit 62 + (i + sum [head (self (depth - 1, j)) | j <- below depth i]) `mod` 1000003)
+        below :: Int -> Int -> [Int]
+        below 0 _ = []
+        below 8 _ = [0 .. n - 1]
+        below depth i = [(i * 7919 + j * i * i + depth * j * 131) `mod` n | j <- [1, 2]]
 program "sweeps" n = [memoFix (\self k -> if k < n then k * k else sum [self (i `mod` n) | i <- [1 .. 160 * n]]) n]
 program "chains" n = [sum [f (20 * i `mod` n + 19) | i <- [1 .. 8 * n]]]
   where f = memoFix (\self k -> if k `mod` 20 == 0 then k else 1 + self (k - 1))

@@ -7,6 +7,7 @@
 #include "machine/spill/bales.h"
 #include "simulation/known_bug.h"
 #include "simulation/observer.h"
+#include "simulation/scratch_vault.h"
 #include "simulation/trial.h"
 
 namespace lazuli::simulation {
@@ -105,19 +106,23 @@ class MemoOnDisk : public testing::Test {
   void start(const std::string& name, int size, size_t disk_bytes) {
     spdlog::set_level(spdlog::level::off);
     program_.emplace(remembering(name, size));
-    cluster_.emplace(1,
-                     ClusterOptions{.settings = {.memory_limit_bytes = 1 << 20,
-                                                 .disk_bytes = disk_bytes,
-                                                 .nursery_bytes = 64 << 10,
-                                                 .safe_points_per_run = 500},
-                                    .slice = 200us},
-                     *program_);
+    cluster_.emplace(
+        1,
+        ClusterOptions{.settings = {.memory_limit_bytes = 1 << 20,
+                                    .disk_bytes = disk_bytes,
+                                    .snapshots = {.vault = vault_.options(), .interval = interval_},
+                                    .nursery_bytes = 64 << 10,
+                                    .safe_points_per_run = 500},
+                       .slice = 200us},
+        *program_);
     cluster_->submit();
   }
   bool run(const std::function<bool()>& must_stop = {}) {
     return cluster_->run_until_answered(cluster_->network().now() + 1min, must_stop);
   }
 
+  Duration interval_ = 1h;
+  ScratchVault vault_;
   std::optional<Program> program_;
   std::optional<Cluster> cluster_;
 };
@@ -133,6 +138,41 @@ TEST_F(MemoOnDisk, SoHasOneWithLongValues) {
   start("long", 13, 64 << 20);
   ASSERT_TRUE(run());
   EXPECT_EQ(cluster_->answer(), program_->evaluate());
+}
+
+// No call below the outermost repeats itself.
+class LayersOnDisk : public MemoOnDisk {
+ protected:
+  static constexpr int kWidth = 400;
+  static constexpr int kEntries = 8 * kWidth;
+
+  machine::Machine* machine() {
+    const auto heaps = cluster_->heaps(0);
+    return heaps.empty() ? nullptr : &heaps.front()->innards().tables.machine;
+  }
+  void expect_few_repeats() {
+    ASSERT_TRUE(run());
+    EXPECT_EQ(cluster_->answer(), program_->evaluate());
+    EXPECT_LT(store::counter(cluster_->status().stats(), "memo_entries_made"), 4 * kEntries);
+  }
+};
+
+TEST_F(LayersOnDisk, ACallThatIsRestoredFromASnapshotUsesIt) {
+  interval_ = 2ms;
+  start("layers", kWidth, 64 << 20);
+  run([&] { return cluster_->snapshots() > 1; });
+  ASSERT_GT(machine()->memo().counts().made, 0);
+  cluster_->network().crash(cluster_->address(0));
+  cluster_->start_node(0);
+  expect_few_repeats();
+  EXPECT_EQ(store::counter(cluster_->status().stats(), "rollbacks"), 1);
+}
+
+TEST_F(LayersOnDisk, SoDoesOneWhoseTableWasDropped) {
+  start("layers", kWidth, 64 << 20);
+  run([&] { return machine() != nullptr && machine()->memo().counts().made > 0; });
+  machine()->memo().drop_tables();
+  expect_few_repeats();
 }
 
 TEST_F(MemoOnDisk, OneThatOutgrowsThatTooEndsSoon) {
