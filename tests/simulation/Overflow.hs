@@ -3,8 +3,11 @@
 --            of it, and evaluate one thunk in every leaf
 --   dropped  prints the same, and keeps no tree
 --   lookups  a map of N numbers is built in order, and PASSES thousand of them are read in no order
+--   rings    likewise, but each value is a short cyclic list
 --   leak     N numbers are inserted into a map in no order
+--   brim     likewise, and then PASSES thousand of them are read
 --   pairs    sparks make N boxed arrays of SIZE numbers, and in each pass others read two at a time, element by element
+--   turns    sparks make N unboxed arrays of SIZE numbers, and `main` reads one number of each in turn, PASSES times
 --   table    sparks read a lazy array of N lists of 600 bytes, each of which needs two earlier ones
 --   forM     N boxed arrays of 24 kB are made by a loop in IO
 import Control.Monad
@@ -14,6 +17,7 @@ import Data.Array
 import Data.Bits
 import Data.List (foldl')
 import qualified Data.Map.Strict as M
+import qualified Data.Vector.Unboxed as U
 import System.Environment
 
 data Tree = Leaf !(Array Int Int) | Fork !Tree !Tree
@@ -52,11 +56,21 @@ main = do
     "lookups" -> do
       let table = foldl' (\m i -> M.insert i (mix 0 i) m) M.empty [0 .. n - 1]
       print (foldl' (\a i -> mix i (table M.! (a `mod` n))) 0 [1 .. 1000 * passes])
+    "rings" -> do
+      let ring x = let c = x : x + 1 : x + 2 : c in sum (take 3 c) `seq` c
+          table = foldl' (\m i -> M.insert i (ring (mix 0 i)) m) M.empty [0 .. n - 1]
+      print (foldl' (\a i -> mix i (table M.! (a `mod` n) !! 4)) 0 [1 .. 1000 * passes])
     "leak" -> print (M.size (foldl' (\m i -> M.insert (mix 0 i) i m) M.empty [1 .. n]))
+    "brim" -> do
+      let table = foldl' (\m i -> M.insert (mix 0 i) i m) M.empty [1 .. n]
+      print (foldl' (\a i -> mix i (table M.! mix 0 (1 + a `mod` n))) 0 [1 .. 1000 * passes])
     "pairs" -> do
       let rows = parMap rdeepseq (\i -> listArray (1, size) (iterate (mix 1) i)) [1 .. n]
           meet (a, b) = foldl' mix 0 (listArray (1, size) [a ! i + b ! i | i <- [1 .. size]])
       forM_ [1 .. passes] (\pass -> print (sum (parMap rseq meet (zip rows (drop (7 * pass) rows)))))
+    "turns" -> do
+      let rows = parMap rseq (\i -> U.generate size (mix i)) [1 .. n]
+      sum (map U.length rows) `pseq` print (foldl' (\a i -> foldl' (\b r -> mix i (r U.! (b `mod` size))) a rows) 0 [1 .. passes])
     "table" -> do
       let table = listArray (0, n) (map entry [0 .. n])
           entry 0 = [1 .. 24]

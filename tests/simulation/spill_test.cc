@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "graph/tables.h"
 #include "machine/spill/bales.h"
 #include "simulation/known_bug.h"
 #include "simulation/scratch_vault.h"
@@ -97,6 +98,14 @@ TEST_F(Spilling, LookUpsInNoOrderMoveLittleEach) {
   EXPECT_LT(counter("spilled_bytes"), 3000 * 20'000);
 }
 
+// The tables of its parcels must not be taken for a reason to make large bales.
+TEST_F(Spilling, SoDoThoseOfAJobThatHasMadeParcels) {
+  slice_ = 5us;
+  start(1, 16 * kMiB, {"rings", "30000", "15"});
+  expect_right_answer();
+  EXPECT_LT(counter("spilled_bytes"), 15'000 * 20'000);
+}
+
 TEST_F(Spilling, WhatMutableStateAndSearchesHoldGoesToo) {
   for (const char* way : {"held", "listed", "beside", "search"}) {
     cluster_.reset();
@@ -141,6 +150,25 @@ TEST_F(Spilling, AMapThatStopsJustShortOfItsAllowanceDoesNot) {
   start(1, 4 * kMiB, {"leak", "92000", "0"});
   expect_right_answer();
   EXPECT_EQ(later_runs(), 0);
+}
+
+// Otherwise its snapshots may not load on that same node. See Note [Overdrafts].
+TEST_F(Spilling, AJobThatSucceedsHasHeldNoMoreThanMemoryAndDisk) {
+  slice_ = 5us;
+  const size_t allowed_bytes = memory_bytes_ + 4 * kMiB;
+  start(1, 4 * kMiB, {"brim", "96000", "20"});
+  size_t most_bytes = 0;
+  cluster_->run_until_answered(cluster_->network().now() + 1h, [&] {
+    for (graph::GlobalHeap* heap : cluster_->heaps(0)) {
+      machine::Machine& machine = heap->innards().tables.machine;
+      most_bytes =
+          std::max(most_bytes, machine.heap().statistics().live_bytes + machine.bales().cellar().bytes());
+    }
+    return false;
+  });
+  expect_right_answer();
+  EXPECT_LT(most_bytes, allowed_bytes + allowed_bytes / 8);
+  KNOWN_BUG(EXPECT_LE(most_bytes, allowed_bytes), "most_bytes");
 }
 
 // The list takes 93% of the limit.
@@ -193,6 +221,17 @@ TEST_F(Spilling, OrSpillsThemIfTheyOutgrowIt) {
   expect_right_answer();
   EXPECT_EQ(later_runs(), 0);
   EXPECT_LT(cluster_->status().stats().graph_bytes_sent(), 200 * kMiB);
+}
+
+// They take 2.4 MB together. Each relief frees much, so the run does not pass for one that crawls.
+TEST_F(Spilling, ArraysThatAreReadInTurnAreNotMovedForEachRead) {
+  constexpr int kArrayBytes = 200'000;
+  constexpr int kReads = 12 * 50;
+  start(3, 0, {"turns", "12", "50", "25000"});
+  expect_right_answer();
+  const uint64_t arrays_sent = cluster_->status().stats().graph_bytes_sent() / kArrayBytes;
+  EXPECT_LT(arrays_sent, 2 * kReads);
+  KNOWN_BUG(EXPECT_LT(arrays_sent, kReads / 4), "arrays_sent");
 }
 
 TEST_F(Spilling, PlaceholdersDoNotFillANode) {

@@ -7,6 +7,7 @@
 #include "base/word_packing.h"
 #include "machine/big.h"
 #include "machine/spill/bales.h"
+#include "simulation/known_bug.h"
 #include "snapshot/heap_loader.h"
 #include "snapshot/heap_writer.h"
 #include "snapshot/writing.h"
@@ -174,6 +175,26 @@ TEST(Heaps, ThatAreSpilledAsTheyLoadTakeTheirLongArraysAlong) {
   }
   EXPECT_EQ(follow(first.pointer(7)), held.get());
   EXPECT_EQ(brought_back(to, follow(first.pointer(5)).pointer(1)), first);
+}
+
+// With a step of 1, the elements lie in the array's order.
+size_t bytes_left_of_array(size_t length, size_t step) {
+  Place from;
+  const Value array = from.heap.allocate(Header::of_length(Kind::Array, length));
+  for (size_t made = 0; made < length; ++made)
+    array.pointer(made * step % length) = from.pair(Value::small_word(static_cast<int64_t>(made)), {});
+  Place to;
+  to.spills = true;
+  const heap::Handle loaded(to.heap, to.load(from.write({from.pair(array, {})})).values[0]);
+  to.heap.collect(true);
+  return to.heap.statistics().live_bytes;
+}
+
+TEST(Heaps, ThatAreSpilledAsTheyLoadTakeArraysOfScatteredElementsToo) {
+  constexpr size_t kLength = 200'000;
+  EXPECT_LT(bytes_left_of_array(kLength, 1), kLength);
+  const size_t left_bytes = bytes_left_of_array(kLength, 7919);
+  KNOWN_BUG(EXPECT_LT(left_bytes, 8 * kLength), "left_bytes");
 }
 
 TEST(Heaps, ThatAreSpilledAsTheyLoadPartNoIntegerFromItsDigitsAndNoCellFromItsContents) {
