@@ -196,8 +196,13 @@ void Fetcher::recall(Placeholder& record) {
   const Value recipe = *anchor->value;
   // The collector evaluates selectors, so a recipe need not be a thunk any more.
   const bool is_thunk = !recipe.is_evaluated() && recipe.header().is_thunk();
-  const bool is_idle_spark = is_thunk && record.role == Role::Spark && !record.is_demanded();
   Directory& directory = tables_.directory;
+  // If a living borrower fails one that has come back before, it may need what is lost here too. It would be
+  // lent and fail without end, so it is left until something needs it.
+  const Entry entry = record.address ? directory.find(record.address) : kNoEntry;
+  const bool fails_again = record.failures > 0 && !tables_.links.is_suspected(record.source) &&
+                           entry != kNoEntry && directory.has(entry, Flag::Settled);
+  const bool is_idle_spark = is_thunk && record.role == Role::Spark && !record.is_demanded() && !fails_again;
   const bool needs_address = unbind_if_varying(record);
   if (is_thunk)
     directory.set(needs_address ? directory.add(recipe) : directory.bind(record.address, recipe),

@@ -62,6 +62,29 @@ TEST(Loans, TheBorrowersDeathGivesBackTheRecipe) {
   EXPECT_EQ(heaps[0].graph.count_reruns(), 1);
 }
 
+TEST(Loans, ASparkThatKeepsFailingAsLostIsLeftUntilItIsNeeded) {
+  Heaps heaps(2);
+  const heap::Handle home = heaps[0].keep(heaps[0].spark({}));
+  for (int turn = 0; turn < 2; ++turn) {
+    const heap::Handle borrowed = heaps.lend(0, 1, home.get());
+    heaps[1].machine.resolve(borrowed.get(),
+                             machine::make_failure(heaps[1].machine.heap(), machine::Reason::Lost, "lost"));
+    heaps.settle();
+    ASSERT_TRUE(is_thunk(home.get()));
+    EXPECT_EQ(heaps[0].resparked.size(), 1);
+  }
+}
+
+TEST(Loans, OneWhoseBorrowersDieIsOfferedEachTime) {
+  Heaps heaps(4);
+  const heap::Handle home = heaps[0].keep(heaps[0].spark({}));
+  for (size_t borrower = 1; borrower < 4; ++borrower) {
+    heaps.lend(0, borrower, home.get());
+    heaps.kill(borrower);
+    EXPECT_EQ(heaps[0].resparked.size(), borrower);
+  }
+}
+
 // The task that waits is garbage until the repair reaches its thunk, and does not say twice what it waits
 // for.
 TEST(Loans, AWaitThatOnlyARecipeReachedGoesOnWithTheRepair) {
