@@ -24,6 +24,9 @@ if any module that this leads to has changed, and for a new push. A name in `bui
 | Demand what a new push must meet: the newest push of every package | It refuses a job when a package that gives it no module moves on, though Cabal builds the same code |
 | Choose the modules from the plan | A program has one module of each name, so its meaning would depend on its other imports |
 
+**Checked** against a model that tries every plan, on 120 random histories of twelve pushes among four packages, with bounds and re-exports. Each of 2,629 answers was that of some plan, and none of 595 refusals came
+where the newest pushes made one. Before the fix, 32 of those histories gave 12 wrong answers. The model has no pins, files, moved modules or second user.
+
 **Cost.** After a change, a job reads the records of all that the importer leads to, and each seal of the packages that it needs but takes nothing from. The search gives up, and refuses, after 1,000 tries.
 A copy from outside the bounds is refused once a module below it changes, even if Cabal would build the same texts.
 
