@@ -16,7 +16,7 @@ A run from a doubtful snapshot that meets a loss goes to the sound one at once. 
 | Distrusting two nodes for good after a break | A long job would never have a sound snapshot again |
 | Passing the doubtful one over untried | What it lacks may never be needed, and the sound one may be days old |
 
-**What is left.** A root with a recipe for everything counts as sound, though the repair may not fit its memory. While a table's spares are leased it does not, but no test shows that case.
+A root with a recipe for everything at first counted as sound, which was [a mistake](bug-repair-that-does-not-fit.md).
 
 **Cost.** Two bits for each pair of nodes in a cut's answers, and two small messages after a break. A lost value still costs two rollbacks.
 

@@ -67,8 +67,6 @@ class CrossingsWriter {
   // For each Remote that remains, in the order of their stand-ins. Throws Error if it is no placeholder.
   void add_import(Value remote);
 
-  // Whether it could make every import again from its own recipes.
-  [[nodiscard]] bool is_self_sufficient() const;
   std::string finish();
 
  private:
@@ -93,7 +91,6 @@ class CrossingsWriter {
   std::vector<PeerId> peers_{kSelf};
   absl::flat_hash_map<PeerId, uint64_t> peer_numbers_{{kSelf, 0}};
   std::set<PeerId> readers_;
-  bool has_all_routes_ = true;
 };
 
 class CrossingsJoiner {

@@ -141,7 +141,6 @@ void CrossingsWriter::add_import(ImportRole role, Value route, PeerId exporter, 
   imports_.varint(route_number);
   write_peer(imports_, has_name ? exporter : kSelf);
   write_name(imports_, has_name ? name : ExportName{});
-  if (role != kConstantImport && route_number == 0) has_all_routes_ = false;
 }
 
 uint64_t CrossingsWriter::add_route(Value route) {
@@ -186,11 +185,6 @@ uint64_t CrossingsWriter::add_link(Value link) {
   }
   return either(anchor.value && !Card::is(*anchor.value) ? add(kRecipeLink, {keep_(*anchor.value)}) : 0,
                 rest);
-}
-
-// A leased recipe is only the way to a spare, and no part has those.
-bool CrossingsWriter::is_self_sufficient() const {
-  return has_all_routes_ && !heap_.tables.routes.has_leases();
 }
 
 std::string CrossingsWriter::finish() {

@@ -11,10 +11,11 @@
 // Note [Doubts]
 // A snapshot is *closed* if each value that its tasks can reach is in some part. While nothing fails, every
 // one is: a part has all that other nodes hold there, and every result that is not acknowledged. After a
-// death or a broken link it may not be, so the root checks that before each commit. A snapshot is *sound* if
-// it is closed, or if the root's part could make all the rest again. Any other is committed too, since mostly
-// nothing will need what it lacks, but as *doubtful*. The next one takes its place, so that the last sound
-// one stays. So it is with one that is on the nodes' disks because their shared folder fails.
+// death or a broken link it may not be, so the root checks that before each commit. Only a closed one is
+// *sound*: a recipe is no substitute for a value, since the repair may not fit in memory. Any other is
+// committed too, since mostly what it lacks is not needed or can be repaired, but as *doubtful*. The next one
+// takes its place, so that the last sound one stays. So it is with one that is on the nodes' disks because
+// their shared folder fails.
 //
 // Note [Hindrances]
 // A snapshot is passed over at once only for *damage*, which is evidence that no node will ever load it. Want

@@ -82,7 +82,6 @@ wire::Summary write_part(const Run& run, const Extras& extras, Catalogue catalog
   out.finish();
   if (run.machine.counts_safe_points())
     sink(padding(written, summary.heap_bytes() + work.size() + links.size() + extras.log.size()));
-  summary.set_is_self_sufficient(crossings->is_self_sufficient() && !heap.has_loss());
   for (const auto& [epoch, bytes] : catalogue.file_bytes) {
     if (epoch != extras.epoch) summary.add_bases(epoch);
   }

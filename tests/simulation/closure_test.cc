@@ -1,4 +1,6 @@
 // A job always keeps a snapshot that lacks nothing. See Note [Doubts].
+#include <gmock/gmock.h>
+
 #include "graph/fetching/demands.h"
 #include "graph/tables.h"
 #include "machine/spill/bales.h"
@@ -96,6 +98,28 @@ TEST_F(LostDeposits, AReplicaThatIsAwayExcusesNoSnapshot) {
   site_.network().crash(site_.replicas().back());
   site_.network().crash(site_.address(keeper_));
   expect_return_to_sound_snapshot();
+}
+
+// Snapshots are taken both before the repair and during it.
+TEST(Closure, ARepairThatDoesNotFitCostsNoStartFromMain) {
+  const Program program =
+      Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/Remade.hs", {"600000", "2000000"});
+  SnapshotSite site(program,
+                    {.nodes = 2, .is_shared = true, .adjust = [](size_t /*node*/, node::Settings& settings) {
+                       settings.memory_limit_bytes = size_t{8} << 20;
+                       settings.snapshots.interval = 100ms;
+                       settings.safe_points_per_run = 20'000;
+                     }});
+  const auto has_large_array = [&] {
+    return site.root_job() != nullptr && site.root_job()->used_bytes() > 600'000 * sizeof(int64_t);
+  };
+  ASSERT_TRUE(site.run_until(has_large_array, 1min));
+  ASSERT_TRUE(site.await_commits(2));
+  site.network().crash(site.address(site.beside_root(1)));
+  ASSERT_TRUE(site.await_commits(3));
+  site.finish();
+  EXPECT_THAT(site.status().stats().log(), testing::HasSubstr("back to a snapshot, because out of memory"));
+  EXPECT_EQ(site.status().stats().restarts(), 0);
 }
 
 // A run that has lost a peer puts no blame on its snapshot.

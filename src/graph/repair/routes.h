@@ -83,7 +83,6 @@ class Routes {
   // For the recipes that are made until the next call. 0 is none.
   void use_lease(uint64_t lease);
   void end_lease(uint64_t lease) { leases_.erase(lease); }
-  [[nodiscard]] bool has_leases() const { return !leases_.empty(); }
 
   // Asks the peer first, and then follows `rest`.
   Value through_peer(PeerId peer, Address address, Value rest);

@@ -417,7 +417,7 @@ void Director::commit(wire::Gathered gathered, Time now) {
   if (!gathered.obstacle().empty() || gathered.is_interrupted()) return end_cut(gathered.obstacle(), now);
   auto& parts = *gathered.mutable_parts();
   detour_ = gathered.detour();
-  offered_sound_ = gathering_.own_summary().is_self_sufficient() || is_closed(gathered);
+  offered_sound_ = is_closed(gathered);
   offered_doubtful_ = !offered_sound_ || !detour_.empty();
   std::ranges::find(parts, context_.transport.self().bytes(), &store::SnapshotPart::writer)->Swap(&parts[0]);
 
