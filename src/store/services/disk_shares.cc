@@ -13,6 +13,7 @@ constexpr Duration kBatchingDelay = 50ms;
 constexpr Duration kRetryDelay = 1s;
 // A disk that another program is filling or emptying passes through every amount of room.
 constexpr Duration kSettlingTime = 3s;
+constexpr Duration kWatchInterval = 250ms;
 // The key and the checksum, in the table and in its index.
 constexpr uint64_t kRecordOverheadBytes = 200;
 
@@ -46,33 +47,48 @@ void DiskShares::require_room_for_job(const Hash& job) {
   const bool has_owner = found != folders_.end() && found->second.owner != nullptr;
   require_counts(has_owner ? found->second.owner->first : "");
   if (!has_owner) return;
-  const Time now = executor_.now();
-  const Time over_since = std::exchange(found->second.over_share_since, std::nullopt).value_or(now);
-  try {
-    check(*found->second.owner);
-  } catch (const StoreError&) {
-    if (merger_.free_bytes(0) < kReserveBytes) unavailable("{}", kFullMessage);
-    found->second.over_share_since = over_since;
-    if (now < over_since + kSettlingTime) unavailable("{}", kFullMessage);
-    throw;
-  }
+  const Account& owner = *found->second.owner;
+  if (is_within_share(owner)) return;
+  if (are_disks_full()) unavailable("{}", kFullMessage);
+  const auto [over, is_new] = over_share_since_.try_emplace(owner.first, executor_.now());
+  if (is_new) executor_.spawn(watch(owner.first));
+  if (executor_.now() < over->second + kSettlingTime) unavailable("{}", kFullMessage);
+  check(owner);
+}
+
+// The next try may go to another replica, so it is no use waiting for that.
+Task<> DiskShares::watch(std::string user) {
+  const auto is_over = [&] {
+    const auto account = users_.find(user);
+    return account != users_.end() && !is_within_share(*account) && !are_disks_full();
+  };
+  while (is_over()) co_await executor_.sleep(kWatchInterval);
+  over_share_since_.erase(user);
 }
 
 void DiskShares::require_counts(const std::string& user) const {
   if (user != kOperator && ledger_.room() != Room::kPlenty) unavailable("{}", kFullMessage);
 }
 
-void DiskShares::check(const Account& account, uint64_t more_bytes) const {
-  const std::string& user = account.first;
+bool DiskShares::are_disks_full() const { return merger_.free_bytes(0) < kReserveBytes; }
+
+// A refusal is final, so it must hold whatever room an absent peer has.
+uint64_t DiskShares::free_bytes(uint64_t more_bytes) const {
+  return merger_.free_bytes(UINT64_MAX) - more_bytes;
+}
+
+bool DiskShares::is_within_share(const Account& account, uint64_t more_bytes) const {
   const uint64_t bytes = account.second + more_bytes;
-  if (user == kOperator || bytes <= kReserveBytes) return;
-  // A refusal is final, so it must hold whatever room an absent peer has.
-  if (const uint64_t free_bytes = merger_.free_bytes(UINT64_MAX) - more_bytes; bytes > free_bytes) {
-    refuse(
-        "{} {} {} MiB in the store, and no user may keep more than is free, which is {} MiB: delete old "
-        "jobs or data",
-        user, more_bytes == 0 ? "keeps" : "would keep", bytes >> 20, free_bytes >> 20);
-  }
+  return account.first == kOperator || bytes <= kReserveBytes || bytes <= free_bytes(more_bytes);
+}
+
+void DiskShares::check(const Account& account, uint64_t more_bytes) const {
+  if (is_within_share(account, more_bytes)) return;
+  refuse(
+      "{} {} {} MiB in the store, and no user may keep more than is free, which is {} MiB: delete old "
+      "jobs or data",
+      account.first, more_bytes == 0 ? "keeps" : "would keep", (account.second + more_bytes) >> 20,
+      free_bytes(more_bytes) >> 20);
 }
 
 Task<> DiskShares::follow() {

@@ -8,7 +8,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
-#include <optional>
 #include <string>
 
 #include "store/records/merger.h"
@@ -40,7 +39,6 @@ class DiskShares {
   struct Folder {
     Account* owner = nullptr;
     uint64_t bytes = 0;
-    std::optional<Time> over_share_since;  // At each try to store a result, with disks that were not full.
     // What is counted for each record without a suffix, since another may replace it.
     std::vector<std::pair<Kind, uint32_t>> replaceable;
   };
@@ -50,6 +48,10 @@ class DiskShares {
   // Returns whether more may follow.
   bool read_page();
   void require_counts(const std::string& user) const;
+  Task<> watch(std::string user);
+  [[nodiscard]] bool are_disks_full() const;
+  [[nodiscard]] uint64_t free_bytes(uint64_t more_bytes) const;
+  [[nodiscard]] bool is_within_share(const Account& account, uint64_t more_bytes = 0) const;
   void check(const Account& account, uint64_t more_bytes = 0) const;
   void count(const Record& summary);
   void set_owner(Folder& folder, const std::string& user);
@@ -62,6 +64,7 @@ class DiskShares {
   uint64_t life_ = 0;
   uint64_t position_ = 0;
   std::map<std::string, uint64_t> users_;
+  std::map<std::string, Time> over_share_since_;  // Of users whose results wait, while disks are not full.
   absl::flat_hash_map<Hash, Folder> folders_;
 };
 

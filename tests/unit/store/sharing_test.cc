@@ -348,6 +348,30 @@ TEST_F(Sharing, AResultOutlastsAMomentInWhichLessIsFreeThanItsOwnerKeeps) {
   EXPECT_EQ(world.wait(job).error(), "");
 }
 
+// A root goes round the replicas in the first, and then stays with one.
+TEST_F(Sharing, AndASecondSuchMoment) {
+  ASSERT_EQ(world.wait(world.submit({.output_bytes = kReserveBytes / 8 * 9}, ann)).state(), SAVED);
+  const Hash job = world.submit({.run_ms = 60'000}, ann);
+  Request request;
+  request.mutable_put_result()->set_folder(bytes_of(job));
+  request.mutable_put_result()->set_data("output");
+  const uint64_t usual_bytes = world.store.disk(0).plenty_bytes;
+  const auto set_room = [&](uint64_t bytes, Duration length) {
+    for (size_t replica = 0; replica < kReplicas; ++replica) world.store.disk(replica).plenty_bytes = bytes;
+    world.network.run_for(length);
+  };
+  const auto ask_once = [](Session& session, Request request) -> Task<> {
+    co_await succeeds([](Task<Reply> task) -> Task<> { co_await task; }(session.ask(request)));
+  };
+  for (int moment = 0; moment < 2; ++moment) {
+    set_room(kReserveBytes, 1s);
+    world.spawn(world.admin(), ask_once(*world.admin().session, request));
+    world.network.run_for(1s);
+    set_room(usual_bytes, 4s);
+  }
+  EXPECT_EQ(world.wait(job).error(), "");
+}
+
 // It leaves chunks out, so it counts none.
 TEST_F(Sharing, AReplicaThatIsShortOfRoomLetsNobodyPassTheirShare) {
   for (size_t replica = 0; replica < kReplicas; ++replica)
