@@ -15,7 +15,7 @@ namespace {
 
 // The constructors of Control.Parallel.Memo's Lookup.
 constexpr Header kFound = Header::make(Kind::Constructor, 0, 1);
-constexpr Header kTicket = Header::make(Kind::Constructor, 1, 0, 3);
+constexpr Header kTicket = Header::make(Kind::Constructor, 1, 1, 2);
 
 // What an evaluator makes beyond this, while the link is behind, is not pushed.
 constexpr size_t kMostOutboxBytes = size_t{256} << 10;
@@ -30,7 +30,7 @@ bool is_word(Value flat) { return flat.is_immediate() || flat.kind() == Kind::Co
 uint64_t word_in(Value flat) { return flat.is_immediate() ? flat.payload() : flat.raw(0); }
 size_t used_bytes(Value draft) { return (draft.object()[1] + 7) / 8 - sizeof(uint64_t); }
 
-Digest key_in(Value ticket) { return {ticket.raw(1), ticket.raw(2)}; }
+Digest key_in(Value ticket) { return {ticket.raw(0), ticket.raw(1)}; }
 
 OpenEntry* entry_at(const WriteOnceTable::Place& place) {
   return reinterpret_cast<OpenEntry*>(place.mark().value_or(0));  // NOLINT(performance-no-int-to-ptr)
@@ -81,10 +81,7 @@ Value Service::open() {
 
 Value Service::find(Value name, Value key) {
   const Digest whose = digest_in(name.bytes());
-  const uint64_t number = number_in(name.bytes());
-  Recent& known = recent(number);
-  if (known.name != name) known = {name, table_named(name)};
-  MemoTable& table = *known.table;
+  MemoTable& table = table_of(name);
   const Digest digest = is_word(key) ? whose.key_for(word_in(key))
                                      : whose.key_for(key.bytes().substr(sizeof(uint64_t), used_bytes(key)));
   const WriteOnceTable::Found entry = table.entries.find(digest, desks_[heap::this_evaluator()].is_needed);
@@ -96,7 +93,9 @@ Value Service::find(Value name, Value key) {
       return found(heap_, value_of(value));
   }
   const Value ticket = heap_.allocate_small(kTicket, /*is_lasting=*/false);
-  std::ranges::copy(std::array{number, digest.low, digest.high}, ticket.object() + 1);
+  heap_.write(ticket.pointer(0), name);
+  ticket.raw(0) = digest.low;
+  ticket.raw(1) = digest.high;
   return ticket;
 }
 
@@ -125,10 +124,9 @@ bool Service::should_audit(Digest key, bool is_news) {
 }
 
 Value Service::begin(uint32_t task, Value ticket, Value thunk) {
-  if (Recursion* const recursion = recursions_.find(task, ticket.raw(0))) recursion->enter();
-  MemoTable* const table = table_numbered(ticket.raw(0));
-  if (table == nullptr ||
-      (kAudit && std::exchange(desks_[heap::this_evaluator()].audited, {}) == key_in(ticket)))
+  MemoTable* const table = &table_of(ticket.pointer(0));
+  if (Recursion* const recursion = recursions_.find(task, table->number)) recursion->enter();
+  if (kAudit && std::exchange(desks_[heap::this_evaluator()].audited, {}) == key_in(ticket))
     return found(heap_, thunk);
   WriteOnceTable::Place place(table->entries, key_in(ticket));
   if (!place.value().empty()) return found(heap_, value_of(place.value()));
@@ -141,8 +139,7 @@ Value Service::begin(uint32_t task, Value ticket, Value thunk) {
 }
 
 void Service::store(uint32_t task, Value ticket, Value value) {
-  MemoTable* const table = table_numbered(ticket.raw(0));
-  if (table == nullptr) return;
+  MemoTable* const table = &table_of(ticket.pointer(0));
   const uint64_t word = is_word(value) ? word_in(value) : 0;
   const std::string_view bytes =
       is_word(value)
@@ -204,6 +201,12 @@ Value Service::value_of(std::string_view bytes) {
 Service::Recent& Service::recent(uint64_t number) {
   auto& all = desks_[heap::this_evaluator()].recent;
   return all[number % all.size()];
+}
+
+MemoTable& Service::table_of(Value name) {
+  Recent& known = recent(number_in(name.bytes()));
+  if (known.name != name) known = {name, table_named(name)};
+  return *known.table;
 }
 
 MemoTable* Service::table_numbered(uint64_t number) {

@@ -6,7 +6,7 @@
 // leads. So whoever else needs it waits for a blackhole, and urgency, failures, <<loop>> and garbage are what
 // they are for any thunk.
 //
-//   MemoFind    gives the value, or else a *ticket*: the table's number and the key's digest
+//   MemoFind    gives the value, or else a *ticket*: the table's name and the key's digest
 //   MemoBegin   takes a ticket and a thunk, and gives what to enter: that thunk, or one that was first
 //   MemoStore   takes the ticket and the value
 //
@@ -106,6 +106,8 @@ class Service : private heap::Roots {
   void end_step(Recursion& recursion, MemoTable& table, Digest key, std::string_view value);
   bool should_audit(Digest key, bool is_news);
   Recent& recent(uint64_t number);
+  // It is made again if it has gone.
+  MemoTable& table_of(Value name);
   // Null if it has gone.
   MemoTable* table_numbered(uint64_t number);
   TablePointer table_named(Value name);

@@ -121,6 +121,22 @@ TEST(Snapshots, AThunkThatWasLentOnIsStillOne) {
   }
 }
 
+// The entries that are under way at the cut end before any call finds their table.
+TEST(Snapshots, MemoEntriesThatEndAfterARestoreAreKept) {
+  const Program program =
+      Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/memos/Main.hs", {"ladder", "12"});
+  const auto time = [&](bool is_restored) {
+    Trial trial(program, 1, 10ms);
+    EXPECT_TRUE(await_snapshots(trial, 1));
+    if (is_restored) replace_all_nodes(trial, 1);
+    const Duration whole = trial.finish();
+    EXPECT_EQ(trial.answer(), program.evaluate());
+    EXPECT_EQ(rollbacks(trial), is_restored ? 1 : 0);
+    return seconds(whole);
+  };
+  EXPECT_LT(time(true), 1.1 * time(false));
+}
+
 TEST(Snapshots, AJobGetsOnThoughEveryRootDiesYoung) {
   const Program program = workload("queens", {"11", "4"});
   const Duration clean = time_with_deaths(program, 1, {}, 0);

@@ -1,0 +1,14 @@
+# Memo entries that end after a restore are thrown away
+
+Found by the simulator: `simulate --faults rollbacks --shapes memos --first 51000215 --seeds 1`.
+
+**How it showed.** After one restore, a chain of five dear entries was evaluated three times over. The job took 838 virtual seconds.
+
+**Cause.** An entry under way knew its table only by number. A restored node has no tables until a call brings a name, so entries that ended first were dropped. And a table lived only while
+a name that some call had brought did. Each part has its own copy of the name, so the table could go in the middle of a recursion, while other tasks still had the function.
+
+**Fix.** A ticket has the table's name. So an entry under way keeps its table, and makes it again if it has gone. That seed takes 414 s.
+
+**Test.** `Snapshots.MemoEntriesThatEndAfterARestoreAreKept`: 7.95 virtual seconds before, 6.75 after, and 6.74 with no restore.
+
+**Cost.** A table lasts until its last entry ends. Finished entries are still in no snapshot.
