@@ -413,7 +413,6 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [`scancel` left each node's folder behind](bug-scancel-left-folders.md)
 - [Beside one full replica, a user could fill the other two disks](bug-share-judged-by-a-full-replica.md)
 - [Memo entries that end after a restore are thrown away](bug-memo-entries-after-a-restore.md)
-- [Derived `Read` reads no name that ends in `#`](bug-read-of-magic-hash.md)
 - [A search that is the same in every turn is run in each, under readers that GHC does not fuse](bug-searches-under-unfused-readers.md)
 
 ## Targets
