@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kMaxRequestsForEachUser = 2048;
 
-bool is_for_users(Request::BodyCase body) { return body < Request::kAddUser || body > Request::kLossAlarm; }
+bool is_for_users(Request::BodyCase body) { return body < Request::kAddUser || body > Request::kMark; }
 bool is_for_replicas(Request::BodyCase body) { return body >= Request::kWrite; }
 
 }  // namespace
@@ -336,6 +336,9 @@ Task<Reply> Replica::answer_when_serving(Request& request) {
       co_return find_gone_data(request.find_gone_data());
     case Request::kWitness:
       co_return co_await witnesses_.hear(request.witness());
+    case Request::kMark:
+      co_await marking_.take(request.mark());
+      break;
     case Request::kPutRemains:
       co_await jobs_.put_remains(request.put_remains());
       break;

@@ -73,12 +73,12 @@ class ReplicaSet(Lazuli):
         return job
 
     def records(self, number):
-        """But for leases, which are written again at any time. None while the file cannot be read."""
+        """But for leases and marks, which are written unasked. None while the file cannot be read."""
         try:
             with closing(sqlite3.connect(f"file:{self.file(number)}?mode=ro", uri=True)) as database:
                 database.text_factory = bytes
                 return set(database.execute("SELECT key, rank, checksum, value FROM records NOT INDEXED "
-                                            "WHERE substr(key, 1, 1) != x'4c'"))
+                                            "WHERE substr(key, 1, 1) NOT IN (x'48', x'4c')"))
         except sqlite3.DatabaseError:
             return None
 

@@ -82,3 +82,36 @@ def test_a_restore_does_not_undo_a_revocation(replicas, tmp_path):
     replicas.up(*ALL)
     ada = Lazuli(LAZULI_CLUSTER=tmp_path / "ada.toml")
     wait_for(lambda: b"has been revoked" in ada.call("jobs").stderr, "the revocation to be back")
+
+
+def test_a_backup_of_an_abandoned_history_is_set_aside(replicas, tmp_path):
+    def back_up(name):
+        replicas.settle()
+        sql(replicas.file(0), "VACUUM INTO ?", str(tmp_path / name))
+
+    def restore(name, *numbers):
+        replicas.stop(*numbers)
+        for number in numbers:
+            shutil.rmtree(replicas.data(number))
+            replicas.data(number).mkdir()
+            shutil.copy(tmp_path / name, replicas.file(number))
+        replicas.up(*numbers)
+
+    def marks(file):
+        return set(sql(file, "SELECT key FROM records WHERE substr(key, 1, 1) = x'48' AND rank = 1"))
+
+    def save():
+        job = replicas.submit("--time-limit=60", "--id=k", tmp_path / "Echo.hs", "--", "k")
+        replicas.ok("result", "--wait", job)
+        return job
+
+    replicas.save("monday")
+    back_up("monday.db")
+    replicas.ok("delete", save())
+    back_up("tuesday.db")
+    restore("monday.db", *ALL)
+    job = save()
+    wait_for(lambda: marks(replicas.file(1)) - marks(tmp_path / "tuesday.db"), "the restore to be marked")
+    restore("tuesday.db", 0)
+    assert replicas.ok("result", job) == "k\n"
+    assert sql(replicas.data(0) / "damaged-store.db", "SELECT 1 FROM records WHERE key = ?", b"D" + bytes.fromhex(job))

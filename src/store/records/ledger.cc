@@ -56,6 +56,7 @@ Ledger::Ledger(Disk& disk, const Hash& cluster, Executor& executor, std::mt19937
 
 void Ledger::begin_life() {
   life_ = random_() | 1;
+  found_position_ = catalog_.last_position();
   shared_position_ = 0;
 }
 

@@ -64,6 +64,8 @@ class Ledger {
          std::function<void(const Record&)> on_stored);
 
   [[nodiscard]] uint64_t life() const { return life_; }
+  // Records up to this position were there when the life began, or were salvaged.
+  [[nodiscard]] uint64_t found_position() const { return found_position_; }
   [[nodiscard]] State state() const { return state_; }
   // Every record has passed its checksum, and the disk's structure its check, since the start, and since
   // damage was last found.
@@ -118,6 +120,8 @@ class Ledger {
   void take_name();
   // If its records were saved from a damaged file, sets them aside too, begins empty, and returns true.
   bool forgo_salvage();
+  // Sets the file aside, and saves nothing from it.
+  void begin_empty();
 
   // Without the format and the name. Every write takes it to the disk, once the folder has the name.
   [[nodiscard]] const DiskNote& note() const { return note_; }
@@ -177,6 +181,7 @@ class Ledger {
   uint64_t opening_ = 0;  // Changes whenever it closes.
   Catalog catalog_;
   size_t unsynced_bytes_ = 0;
+  uint64_t found_position_ = 0;
   uint64_t shared_position_ = 0;
   std::set<Hash> graves_;  // One task is emptying them, unless there are none.
 

@@ -73,12 +73,17 @@ void Ledger::on_damage(std::string_view reason) {
 
 bool Ledger::forgo_salvage() {
   if (!has_set_aside_) return false;
+  spdlog::warn("nothing left in the damaged database shows whose it is, so all is copied from the peers");
+  begin_empty();
+  return true;
+}
+
+void Ledger::begin_empty() {
   ++opening_;
   state_ = State::kClosed;
   must_set_aside_ = must_forgo_salvage_ = true;
   begin_life();
   executor_.spawn(mend());
-  return true;
 }
 
 Task<> Ledger::mend() {
@@ -95,8 +100,6 @@ Task<> Ledger::mend() {
         failed_reads = 0;
         if (std::exchange(must_forgo_salvage_, false)) {
           disk_.end_salvage();
-          spdlog::warn(
-              "nothing left in the damaged database shows whose it is, so all is copied from the peers");
         } else {
           spdlog::warn("the database has been set aside, and its sound records will be saved");
         }
@@ -200,6 +203,7 @@ Task<> Ledger::salvage(uint64_t opening) {
     const bool has_all = co_await salvage_once(opening);
     if (opening != opening_ || state_ == State::kSound) co_return;
     has_unread_parts_ = !has_all;
+    found_position_ = catalog_.last_position();
     if (is_named_) {
       state_ = has_all ? State::kSound : State::kPatchy;
     } else if (has_all || tries >= kMaxFailedReads) {

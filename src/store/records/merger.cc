@@ -82,6 +82,12 @@ uint64_t Merger::free_bytes(uint64_t unheard_bytes) const {
   return disks[kReplicas - kMajority];
 }
 
+uint64_t Merger::least_free_bytes() const {
+  uint64_t least = ledger_.free_bytes();
+  for (const size_t peer : peers_.others()) least = std::min(least, sources_.at(peer).free_bytes.value_or(0));
+  return least;
+}
+
 std::optional<uint64_t> Merger::unix_ms_of(size_t peer) const {
   const std::optional<Duration>& offset = sources_.at(peer).unix_offset;
   if (!offset) return std::nullopt;
@@ -276,7 +282,10 @@ Task<Reply> Merger::ask_for_page(size_t replica, const Cursor& cursor) {
   request.mutable_merge()->set_digest(bytes_of(ledger_.digest()));
   // If it became merged only now, what it had acknowledged before would come to count.
   request.mutable_merge()->set_is_retired(is_retired_ && is_merged(&Source::read_life));
-  return ask(replica, std::move(request));
+  request.mutable_merge()->set_mark(lineage_.latest_confirmed());
+  Reply page = co_await ask(replica, std::move(request));
+  co_await lineage_.judge(replica, page.mark());
+  co_return page;
 }
 
 Task<> Merger::copy(size_t replica, std::vector<std::string> keys, const Standing& listed_in) {
@@ -311,8 +320,10 @@ Task<Reply> Merger::ask(size_t replica, Request request) {
 }
 
 Reply Merger::answer_merge(std::optional<size_t> asker, const Cursor& cursor) {
+  lineage_.require_judged(cursor.mark());
   if (asker && !cursor.is_retired()) ++sources_.at(*asker).pages_given;
   Reply page = ledger_.log_after(cursor);
+  page.set_mark(lineage_.latest_confirmed());
   announcements_.tell(page);
   const DebtsHeld& held = cursor.debts_held();
   const std::vector<Record> debts =

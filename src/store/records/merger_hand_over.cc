@@ -28,11 +28,10 @@ Task<> Merger::inherit(size_t replica) {
   });
   const Pulled pulled = co_await pull;
   if (pulled != true || life != ledger_.life() || !standing().merged()) co_return;
-  const auto [first, second] = peers_.others();
   sources_.at(replica).bequest = {.life = life,
                                   .pages_given = pages_given,
                                   .position = ledger_.contents().last_position(),
-                                  .third = replica == first ? second : first};
+                                  .third = peers_.third(replica)};
   spdlog::info("{} stops, and has handed over", peers_.peer(replica).address.str());
 }
 

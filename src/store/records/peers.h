@@ -19,6 +19,7 @@ class Peers {
   [[nodiscard]] std::array<size_t, kReplicas - 1> others() const {
     return {(self_ + 1) % kReplicas, (self_ + 2) % kReplicas};
   }
+  [[nodiscard]] size_t third(size_t peer) const { return others()[others()[0] == peer ? 1 : 0]; }
   [[nodiscard]] net::Peer peer(size_t replica) const { return net::Peer::any_at(addresses_.at(replica)); }
   [[nodiscard]] std::optional<size_t> index_of(const net::Address& address) const;
   [[nodiscard]] bool up(size_t replica) const { return replica == self_ || incarnations_.at(replica) != 0; }

@@ -35,6 +35,7 @@ enum class Kind : char {  // Folder          Suffix            Rank            V
   kDecision = 'W',        // question                          ballot          the answer
   kUser = 'U',            // user's name                       2 serial + revoked   User
   kSerial = 'S',          // user's name                       the last given out
+  kMark = 'H',            // see Note [Histories]              1 once confirmed
   kEpoch = 'E',           // 0                                 a time: see Note [Clocks]
 };
 // clang-format on

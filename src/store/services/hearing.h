@@ -9,13 +9,14 @@
 #pragma once
 
 #include "store/records/merger.h"
+#include "store/services/marking.h"
 #include "store/services/roster.h"
 
 namespace lazuli::store {
 
 class Hearing {
  public:
-  Hearing(Rpc& rpc, const Ledger& ledger, Merger& merger, const LossAlarm& loss_alarm, const Roster& roster);
+  Hearing(Rpc& rpc, const Ledger& ledger, Merger& merger, const LossAlarm& loss_alarm, const Roster& roster, Marking& marking);
 
  private:
   Task<> hear_in_each_life();
@@ -26,6 +27,7 @@ class Hearing {
   Merger& merger_;
   const LossAlarm& loss_alarm_;
   const Roster& roster_;
+  Marking& marking_;
 };
 
 }  // namespace lazuli::store

@@ -16,6 +16,7 @@ std::set<std::string> held_by(World& world, size_t replica) {
   MemoryTable& table = world.store.disk(replica).table();
   std::set<std::string> checksums;
   for (const Record& row : table.log(0, UINT64_MAX, Ledger::kEveryRecord)) {
+    if (kind_of(row.key()) == Kind::kMark) continue;  // Each start of all three adds some.
     const std::optional<Record> record = table.get(row.key());
     if (record && is_intact(*record)) checksums.insert(record->checksum());
   }

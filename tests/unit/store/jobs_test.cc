@@ -145,7 +145,8 @@ TEST(Jobs, DeletingFreesEveryDiskAndAnOldDiskCannotBringTheJobBack) {
   world.network.run_for(2s);
 
   for (size_t replica = 0; replica < kReplicas; ++replica) {
-    const std::vector<Record> left = world.store.disk(replica).table().scan("", "", 100);
+    std::vector<Record> left = world.store.disk(replica).table().scan("", "", 100);
+    std::erase_if(left, [](const Record& record) { return kind_of(record.key()) == Kind::kMark; });
     EXPECT_EQ(left.size(), 2);
     for (const Record& record : left) EXPECT_EQ(kind_of(record.key()), Kind::kTombstone);
   }

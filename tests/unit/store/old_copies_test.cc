@@ -1,5 +1,4 @@
 // Folders that are put back to older copies of themselves: see Note [Eras].
-#include "simulation/known_bug.h"
 #include "unit/store/data_world.h"
 
 namespace lazuli::store {
@@ -107,29 +106,6 @@ TEST(LossAlarm, AReplicaThatHasNotHeardItYetCanAcceptIt) {
   request.mutable_accept_loss();
   world.run(host, host.session->ask(request));
   EXPECT_EQ(warnings(world), 0);
-}
-
-TEST(Histories, ABackupOfAnAbandonedOneChangesNothing) {
-  DataWorld world(1, 1);
-  world.network.run_for(2s);
-  const Copies backups = copy(world, {0, 1, 2});
-  const std::vector<std::string> names = {"a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"};
-  for (const std::string& name : names) world.put(name, "abandoned " + name);
-  world.network.run_for(1s);
-  const Copies abandoned = copy(world, {0});
-  warnings_after_putting_back(world, backups);
-  for (const std::string& name : names) world.put(name, "later " + name);
-  const auto listed = [&] {
-    Request request;
-    request.mutable_data()->set_list("");
-    const Reply reply = ask(world, request);
-    std::vector<std::string> contents;
-    for (const DataVersion& data : reply.data_versions()) contents.push_back(world.read(data));
-    return contents;
-  };
-  const std::vector<std::string> acknowledged = listed();
-  warnings_after_putting_back(world, abandoned);
-  KNOWN_BUG(EXPECT_EQ(listed(), acknowledged), "abandoned");
 }
 
 }  // namespace

@@ -1,0 +1,161 @@
+// Backups of a history that a restore of all three replicas has abandoned: see Note [Histories].
+#include "simulation/known_bug.h"
+#include "unit/store/data_world.h"
+
+namespace lazuli::store {
+namespace {
+
+using Backups = std::array<MemoryTable, kReplicas>;
+using Contents = std::vector<std::string>;
+
+class Histories : public testing::Test {
+ protected:
+  Backups back_up() {
+    world.network.run_for(1s);
+    return {world.store.disk(0).table(), world.store.disk(1).table(), world.store.disk(2).table()};
+  }
+  void restore(const Backups& backups) {
+    world.restart_all([&](size_t replica) { world.store.disk(replica).table() = backups.at(replica); });
+  }
+  void put_back(size_t replica, const MemoryTable& backup) {
+    world.store.kill(replica);
+    world.store.disk(replica).table() = backup;
+    world.store.start(replica);
+    world.network.run_for(5s);
+  }
+  Contents put_all(const std::string& day) {
+    for (char name = 'a'; name <= 'l'; ++name) world.put({name}, day + name);
+    return listed();
+  }
+  Contents listed() {
+    Request request;
+    request.mutable_data()->set_list("");
+    const Reply reply = ask(world, request);
+    Contents contents;
+    for (const DataVersion& data : reply.data_versions()) contents.push_back(world.read(data));
+    return contents;
+  }
+  // Returns the last backups of a history that had so many restarts of all three.
+  Backups abandon(int restarts = 0) {
+    world.put("first", "monday");
+    const Backups monday = back_up();
+    for (int each = 0; each < restarts; ++each) world.restart_all();
+    put_all("tuesday");
+    world.wait(job = world.submit({.key = "k"}));
+    world.run(world.admin(), world.admin().session->remove(job));
+    Backups tuesday = back_up();
+    restore(monday);
+    world.wait(world.submit({.key = "k"}));
+    return tuesday;
+  }
+  void expect_whole(const Contents& acknowledged) {
+    for (size_t replica = 0; replica < kReplicas; ++replica)
+      ASSERT_TRUE(world.store.replica(replica).merged()) << replica;
+    EXPECT_EQ(listed(), acknowledged);
+    EXPECT_EQ(world.result(job), Toy().output());
+  }
+
+  DataWorld world{1, 1};
+  Hash job;
+};
+
+TEST_F(Histories, ABackupOfAnAbandonedOneChangesNothing) {
+  const Backups tuesday = abandon();
+  const Contents acknowledged = put_all("wednesday");
+  Request accept;
+  accept.mutable_accept_loss();
+  ask(world, accept);
+  put_back(0, tuesday[0]);
+  expect_whole(acknowledged);
+  world.restart_all([&](size_t replica) {
+    if (replica == 1) world.store.disk(1).table() = tuesday[1];
+  });
+  expect_whole(acknowledged);
+  EXPECT_FALSE(world.store.replica(2).counters().results_may_be_lost);
+}
+
+TEST_F(Histories, NorDoesOneWithMoreRestartsThatFirstMeetsAReplicaWhichIsBehind) {
+  const Backups tuesday = abandon(3);
+  world.store.kill(1);
+  const Contents acknowledged = put_all("wednesday");
+  world.store.kill(2);
+  put_back(0, tuesday[0]);
+  for (const size_t replica : {1, 2}) {
+    world.store.start(replica);
+    world.network.run_for(5s);
+  }
+  expect_whole(acknowledged);
+}
+
+TEST_F(Histories, NorDoesOneThatHasNoNote) {
+  Backups tuesday = abandon();
+  const Contents acknowledged = put_all("wednesday");
+  tuesday[0].erase(prefix_of(Kind::kMark));
+  tuesday[0].set_note({});
+  put_back(0, tuesday[0]);
+  expect_whole(acknowledged);
+}
+
+TEST_F(Histories, NorDoTwoAtOnce) {
+  const Backups tuesday = abandon();
+  const Contents acknowledged = put_all("wednesday");
+  world.restart_all([&](size_t replica) {
+    if (replica != 2) world.store.disk(replica).table() = tuesday.at(replica);
+  });
+  KNOWN_BUG(EXPECT_EQ(listed(), acknowledged), "tuesday");
+}
+
+TEST_F(Histories, AllThreeCanGoBackToAnAbandonedOne) {
+  const Backups tuesday = abandon(1);
+  put_all("wednesday");
+  const Backups wednesday = back_up();
+  restore(tuesday);
+  const Contents restored = listed();
+  EXPECT_THAT(restored, testing::Contains("tuesdaya"));
+  put_back(0, wednesday[0]);
+  EXPECT_TRUE(world.store.replica(0).merged());
+  EXPECT_EQ(listed(), restored);
+}
+
+TEST_F(Histories, BackupsFromBothSidesOfARestartRestoreInAnyOrder) {
+  const Contents acknowledged = put_all("monday");
+  const Backups before = back_up();
+  world.restart_all();
+  const Backups after = back_up();
+  for (size_t earlier = 1; earlier < kReplicas; ++earlier) {
+    for (size_t last = 0; last < kReplicas; ++last) {
+      for (size_t replica = 0; replica < kReplicas; ++replica) world.store.kill(replica);
+      for (size_t replica = 0; replica < kReplicas; ++replica) {
+        world.store.disk(replica).table() = (replica < earlier ? before : after).at(replica);
+        if (replica != last) world.store.start(replica);
+      }
+      world.network.run_for(5s);
+      world.wait(job = world.submit({}));
+      world.store.start(last);
+      world.network.run_for(5s);
+      expect_whole(acknowledged);
+    }
+  }
+}
+
+TEST_F(Histories, NoCrashMakesASoundFolderSeemOld) {
+  world.put("first", "monday");
+  for (size_t turn = 0; turn < 90; ++turn) {
+    for (size_t replica = 0; replica < kReplicas; ++replica) world.store.kill(replica);
+    for (size_t replica = 0; replica < kReplicas; ++replica) world.store.start(replica);
+    const size_t victim = turn % kReplicas;
+    world.store.disk(victim).max_sync_time = 600ms;
+    world.network.run_for(turn * 17ms);
+    world.store.kill(victim);
+    world.store.disk(victim).max_sync_time = 1ms;
+    const Record lone = tombstone(Hash::of(std::to_string(turn)));
+    merge_into(world.store.disk(victim).table(), lone);
+    world.network.run_for(2s);
+    world.store.start(victim);
+    world.network.run_for(3s);
+    ASSERT_TRUE(world.store.disk((victim + 1) % kReplicas).table().summary(lone.key())) << turn;
+  }
+}
+
+}  // namespace
+}  // namespace lazuli::store
