@@ -1,28 +1,37 @@
-# A backup of an abandoned history overwrites acknowledged data
+# A backup of an abandoned history overwrote acknowledged data
 
-Cases: audit-1, which is **open**; audit-2, which is partly open; and history-1 and history-2, which an attempt caused. Found by the store's testers, models.
+Cases: audit-1 and history-3; audit-2, which is partly open; and history-1 and history-2, which a first attempt caused. Found by the store's testers, models.
 
-**How it shows.** All three replicas are restored, and give out numbers and ids again. One is then restored from a later backup: versions change their bytes, and a saved job "has been deleted". A node's tombstone did the same to a later job with its `--id` (audit-2).
+**How it showed.** All three replicas are restored, and give out numbers and ids again. One is then restored from a later backup: versions changed their bytes, and a saved job "has been deleted". A node's tombstone did the same to a later job with its `--id` (audit-2).
 
-**Cause.** Nothing marks the fork.
+**Cause.** Nothing marked the fork.
+
+**Fix, for replicas** (`src/store/records/lineage.h`). Each start of several replicas at once stores a mark, which is confirmed once all three have synced it. Marks are ordinary records, so a folder's marks are its ancestors.
+A folder that lacks a confirmed mark is proved to be an old copy. It is set aside only if both peers hold that mark, agree about its own latest, and both lack some record of its. In every other case it merges, as before, so three replicas that are up never wait for each other.
 
 **Fix, for nodes.** A node's offer names its job's witnesses, and is dropped if the job that has the id has others. That covers its copy of an outcome too. A tombstone can still meet a submission in the moment between its check and its write.
-A node also still repeats a confirmed deletion of a job that a restore has brought back, since that cannot be told from two lost disks. The manual says how to prevent it.
 
-**What failed, for replicas** (af6d2f9d and 8738913a, undone). Whenever two replicas started at once, the history got a new name and a higher generation. A folder of a lower one that had records of its own was set aside. That mended audit-1, and caused two bugs:
+**What failed** (af6d2f9d and 8738913a, undone). The note held a name and a generation, and a folder of a lower one that had records of its own was set aside.
 
-| Case | What happened |
-| --- | --- |
-| history-1 | Generations count starts, so the abandoned history could be the higher. A replica that was merely behind joined it, and the sound third one then set its own folder aside |
-| history-2 | Nothing recorded that one name descends from another. So the manual's restore of all three never served, if the cluster had restarted between their backups |
-
-The second needs only the documented steps, so it was the worse bug.
+| Case | What happened | Now |
+| --- | --- | --- |
+| history-1 | Generations count starts, so the abandoned history could be the higher. A replica that was merely behind joined it, and the sound third one then set its own folder aside | Marks are ordered by the middle one of three clocks, and only the earlier side is judged |
+| history-2 | The manual's restore of all three never served, if the cluster had restarted between their backups | Two that lack the third's mark merge with it |
+| history-3 | A folder with no name fitted any history | One with no mark is the earliest |
 
 | Not taken | Why |
 | --- | --- |
-| Refuse a folder with a decision that differs | It misses tombstones |
-| Order histories by the clock | One wrong clock could set sound folders aside |
+| Never give a version other bytes, or refuse a folder with a decision that differs | It misses tombstones, users, and a version above the newest |
+| Never issue a version twice | After a restore nothing knows which were issued |
+| Only refuse a folder whose history neither descends from the peers' nor leads to it | With no restart between the two backups, the abandoned one has only ancestors of the present one. And the manual promises that one restored replica gets everything |
 
-**Left to try.** Keep each history's ancestors. Two folders then clash only if neither descends from the other, and the one that starts is refused, with nothing set aside.
+**Still open.**
 
-**Tests.** `Witnesses.ALateNodeNeitherDeletes*`. `Histories.ABackupOfAnAbandonedOneChangesNothing` is expected to fail.
+- Two replicas that are given such backups at once mix both histories. That is two losses at once. To the third they are what history-2's two earlier backups are, which must merge (`Histories.NorDoTwoAtOnce`).
+- No mark is confirmed while a replica has been away, or has had under 8 MiB free, ever since the restore. With two clocks set back past the abandoned history's last restart, that one seems the later.
+  Both mix as before. If a sound replica is away meanwhile, it is then the one that is set aside.
+
+**Cost.** Up to three records of about 100 bytes for each common start, kept for good, and 35 bytes in each side of a merge. An old copy sends its summaries to a peer once, and if that peer lacks some, it does not serve while the third is away.
+After two lost disks, once the cluster has gone on, restoring one replica no longer brings results back.
+
+**Tests.** `Histories.*`, `test_a_backup_of_an_abandoned_history_is_set_aside` and `Witnesses.ALateNodeNeitherDeletes*`.

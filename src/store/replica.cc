@@ -22,6 +22,7 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
       ledger_(disk, settings.cluster, executor_, random_, settings.broken,
               [this](const Record& record) {
                 dispatcher_.on_stored(record);
+                marking_.on_stored();
                 shares_.on_stored();
                 snapshots_.on_stored(record);
               }),

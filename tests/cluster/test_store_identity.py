@@ -134,6 +134,7 @@ def test_an_unnamed_folder_of_another_cluster_is_refused(replicas, tmp_path):
 
     sql(tmp_path / "old/store.db", re.search('"(INSERT .*)"', replicas.log(0))[1])
     assert start_on(replicas, tmp_path / "old")
+    wait_for(lambda: (replicas.records(1) or set()) > held, "a peer to copy its records")
 
 
 def test_an_unnamed_folder_of_another_cluster_is_refused_though_it_is_damaged(replicas, tmp_path):

@@ -35,6 +35,8 @@ Kinship::Kinship(Executor& executor, const Peers& peers, Vetting& vetting, Ledge
 
 void Kinship::require_own_folder() const {
   if (!is_foreign_) return;
+  DiskNote note;
+  note.set_is_vouched_for(true);
   throw DiskUnusable(
       "the data folder belongs to another cluster, it seems: it names none, and has no job, user or module "
       "in common with a peer that does. Its records are untouched. If it is another's, use this cluster's "
@@ -42,7 +44,7 @@ void Kinship::require_own_folder() const {
       "or an empty one. If you know that it is this cluster's, keep it, since it may hold the only copy of a "
       "result. To have it taken, run this in the folder, and start the replica again: "
       "sqlite3 store.db \"INSERT OR REPLACE INTO note VALUES (1, x'{}')\"",
-      absl::BytesToHexString(note_naming(cluster_, {})));
+      absl::BytesToHexString(note_naming(cluster_, note)));
 }
 
 Task<> Kinship::watch() {

@@ -245,6 +245,7 @@ Task<bool> Ledger::salvage_once(uint64_t opening) {
 void Ledger::on_merged() {
   if (note_.past() != DiskNote::MERGED) {
     note_.set_past(DiskNote::MERGED);
+    note_.clear_is_vouched_for();
     merge_noted_ = write_note();
   }
   if (std::exchange(has_set_aside_, false)) disk_.end_salvage();

@@ -90,6 +90,7 @@ Task<Lineage::Summaries> Lineage::lacked_by(size_t replica, Summaries summaries)
 
 // Likewise.
 Task<bool> Lineage::is_abandoned(size_t replica, std::string mark) {
+  if (ledger_.note().is_vouched_for()) co_return false;
   Summaries marks = {least_summary(mark)};
   if (const std::optional<Record> own = latest_mark(ledger_)) marks.push_back(least_summary(own->key()));
   if (!trial_.news.at(replica)) {

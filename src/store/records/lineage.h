@@ -12,6 +12,7 @@
 // So a folder that has lost nothing holds every confirmed mark. Both sides of a merge tell their latest. A
 // folder whose marks are all earlier is an old copy, and neither gives nor takes until it has been judged:
 //
+//     the operator has vouched for it (kinship.h)                it merges
 //     it has nothing that this peer lacks                        it merges
 //     the third replica does not answer                          it waits
 //     the third lacks that mark too, or they differ on its own   it merges, since two have gone back
@@ -57,7 +58,7 @@ class Lineage {
   // All in one life of this replica's.
   struct Trial {
     uint64_t life = 0;
-    std::set<std::string> passed;                        // Marks.
+    std::set<std::string> passed;                          // Marks.
     std::array<std::optional<Summaries>, kReplicas> news;  // To each peer, as far as is known.
     bool has_warned = false;
   } trial_;

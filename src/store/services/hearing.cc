@@ -16,7 +16,12 @@ constexpr Duration kAskInterval = 20ms;
 
 Hearing::Hearing(Rpc& rpc, const Ledger& ledger, Merger& merger, const LossAlarm& loss_alarm,
                  const Roster& roster, Marking& marking)
-    : rpc_(rpc), ledger_(ledger), merger_(merger), loss_alarm_(loss_alarm), roster_(roster), marking_(marking) {
+    : rpc_(rpc),
+      ledger_(ledger),
+      merger_(merger),
+      loss_alarm_(loss_alarm),
+      roster_(roster),
+      marking_(marking) {
   rpc_.executor().spawn(hear_in_each_life());
 }
 

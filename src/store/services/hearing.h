@@ -16,7 +16,8 @@ namespace lazuli::store {
 
 class Hearing {
  public:
-  Hearing(Rpc& rpc, const Ledger& ledger, Merger& merger, const LossAlarm& loss_alarm, const Roster& roster, Marking& marking);
+  Hearing(Rpc& rpc, const Ledger& ledger, Merger& merger, const LossAlarm& loss_alarm, const Roster& roster,
+          Marking& marking);
 
  private:
   Task<> hear_in_each_life();

@@ -28,8 +28,8 @@ Task<> Marking::mark() {
 
 Task<> Marking::try_to_mark() {
   if (!proposed_) {
-    if (!merger_.has_read_both() || ledger_.log(0, 1).empty()) co_return;
-    if (merger_.least_free_bytes() < 2 * kLastReserveBytes) co_return;
+    if (ledger_.log(0, 1).empty()) co_await has_stored_;
+    if (!merger_.has_read_both() || merger_.least_free_bytes() < 2 * kLastReserveBytes) co_return;
     std::vector clocks = {clock_.unix_ms()};
     for (const size_t peer : peers_.others()) clocks.push_back(merger_.unix_ms_of(peer).value_or(clocks[0]));
     std::ranges::sort(clocks);

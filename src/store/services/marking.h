@@ -12,10 +12,16 @@ class Marking {
  public:
   Marking(Executor& executor, const Peers& peers, Ledger& ledger, const Merger& merger, Quorum& quorum,
           const WallClock& clock)
-      : executor_(executor), peers_(peers), ledger_(ledger), merger_(merger), quorum_(quorum), clock_(clock) {}
+      : executor_(executor),
+        peers_(peers),
+        ledger_(ledger),
+        merger_(merger),
+        quorum_(quorum),
+        clock_(clock) {}
 
   // Once this replica has read from both peers, and another has started with it.
   void begin();
+  void on_stored() const { has_stored_.set(true); }
   // Throws StoreError.
   Task<> take(Record mark);
 
@@ -30,6 +36,7 @@ class Marking {
   const Merger& merger_;
   Quorum& quorum_;
   const WallClock& clock_;
+  Future<bool> has_stored_{executor_};
   bool is_due_ = false;
   std::optional<Record> proposed_;
 };
