@@ -1,0 +1,82 @@
+// What joining the parts of a snapshot keeps.
+#include "graph/crossings.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "graph/tables.h"
+#include "simulation/known_bug.h"
+#include "unit/graph/heaps.h"
+
+namespace lazuli::graph {
+namespace {
+
+constexpr int64_t kLength = 100'000;
+
+Value make_array(Heaps::Node& node, const std::function<Value(int64_t)>& element) {
+  const Value array = node.make(Header::make(Kind::Array, kLength), {});
+  for (int64_t i = 0; i < kLength; ++i) array.pointer(i) = element(i);
+  return array;
+}
+
+uint64_t round_trips_to_read(Heaps::Node& node, const heap::Handle& array) {
+  for (int64_t i = 0; i < kLength; ++i)
+    EXPECT_EQ(node.force(array.get().pointer(i)).pointer(0), Value::small_word(i));
+  return node.graph.counters().fetch_round_trips;
+}
+
+// Node 1 has an array with a placeholder for most elements. Returns that array in `after`.
+heap::Handle restore(Heaps& before, Value array, Heaps& after) {
+  std::map<net::Peer, net::Peer> hosts;
+  for (const size_t node : {0, 1}) hosts[Heaps::peer(node)] = Heaps::peer(node);
+  std::deque<std::pair<size_t, std::string>> messages;  // With their senders.
+  std::deque<CrossingsJoiner> joiners;
+  std::vector<Value> elements;
+  for (const size_t node : {0, 1}) {
+    std::vector<Value> values;
+    std::vector<Value> stand_ins;
+    CrossingsWriter writer(before[node].graph.innards(), [&](Value value) {
+      const bool is_element = value.is_evaluated() && value.kind() == Kind::Constructor;
+      values.push_back(is_element ? after[node].pair(value.pointer(0), {}) : after[node].spark({}));
+      return values.size() - 1;
+    });
+    for (int64_t i = 0; node == 1 && i < kLength; ++i) {
+      if (follow(array.pointer(i)).is_evaluated()) {
+        elements.push_back(after[node].pair(Value::small_word(i), {}));
+        continue;
+      }
+      writer.add_import(follow(array.pointer(i)));
+      stand_ins.emplace_back(after[node].machine.make_remote(0, 1, 0)).raw(0) = 0;
+      elements.push_back(stand_ins.back());
+    }
+    const std::string part = writer.finish();
+    joiners.emplace_back(after[node].graph.innards(), hosts, [&, node](const net::Peer&, std::string bytes) {
+      messages.emplace_back(node, std::move(bytes));
+    });
+    joiners.back().add_part(part, values, stand_ins);
+    joiners.back().join_here();
+  }
+  heap::Handle restored = after[1].keep(make_array(after[1], [&](int64_t i) { return elements[i]; }));
+  for (CrossingsJoiner& joiner : joiners) joiner.join_others();
+  for (; !messages.empty(); messages.pop_front()) {
+    const auto& [sender, bytes] = messages.front();
+    joiners.at(1 - sender).on_message(Heaps::peer(sender), bytes);
+  }
+  return restored;
+}
+
+TEST(Crossings, UnreadElementsStillComeManyAtATimeAfterARestore) {
+  Heaps before(2, 0, {kSpark}, /*has_regions=*/false);
+  const Value original = make_array(
+      before[0], [&](int64_t i) { return before[0].pair(Value::small_word(i), before[0].list(4)); });
+  const heap::Handle array = before[1].keep(before[1].force(before.share(0, 1, original).value.get()));
+  Heaps after(2, 0, {kSpark}, /*has_regions=*/false);
+  const heap::Handle restored = restore(before, array.get(), after);
+  EXPECT_LT(round_trips_to_read(before[1], array), kLength / 100);
+  const uint64_t round_trips = round_trips_to_read(after[1], restored);
+  KNOWN_BUG(EXPECT_LT(round_trips, kLength / 100), "round_trips");
+}
+
+}  // namespace
+}  // namespace lazuli::graph
