@@ -20,6 +20,17 @@ constexpr Duration kCountPatience = 200ms;
 
 bool is_saved(const JobView& seen) { return seen.outcome && seen.outcome->kind() == Outcome::SAVED; }
 
+// A node may be repeating the deletion of an earlier job with that id. It announces that, and then looks for
+// this one. So at least one of the two sees the other.
+Task<> require_unannounced(Quorum& quorum, Hash id, const JobRecord& job) {
+  try {
+    if (co_await is_deletion_announced(quorum, id, job.witnesses()))
+      unavailable("an earlier job with its id is being deleted");
+  } catch (const StoreError& error) {
+    throw StoreError(StoreError::Kind::kUnknown, error.what());
+  }
+}
+
 }  // namespace
 
 Task<Reply> SubmitService::resolve(Prepare& request) {
@@ -223,8 +234,8 @@ Task<Reply> SubmitService::commit(const net::Identity& identity, const Commit& r
   if (seen.deleted) refuse_deleted(id);
   // A key that was used before may name a job that was deleted, and is older than the lives that answered.
   if (!request.first_use_of_key()) seen.view.require_certain(seen.job.value_or(JobRecord()).witnesses());
-  if (seen.outcome && seen.job) {
-    if (co_await is_deletion_announced(quorum_, id, seen.job->witnesses()))
+  if (!request.first_use_of_key() || (seen.outcome && seen.job)) {
+    if (co_await is_deletion_announced(quorum_, id, seen.job.value_or(JobRecord()).witnesses()))
       refuse("job {} is being deleted: submit it with another --id", id.hex());
   }
   const Hash upload = upload_folder(identity, request.input().folder());
@@ -248,6 +259,7 @@ Task<Reply> SubmitService::commit(const net::Identity& identity, const Commit& r
     co_await quorum_.write(*seen.view.find(Kind::kJob, id));
   } else {
     job = co_await create(identity, request, id, seen);
+    if (!request.first_use_of_key()) co_await require_unannounced(quorum_, id, job);
   }
   Reply reply;
   reply.set_is_repeat(job.input().folder() != upload.view());

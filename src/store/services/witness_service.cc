@@ -51,6 +51,20 @@ size_t holders_of(const Record& record, const View& view) {
   });
 }
 
+bool has_later_job(const View& view, const Testimony& testimony) {
+  const auto present = view.get<JobRecord>(Kind::kJob, Hash::from_bytes(testimony.subject()));
+  return present && !std::ranges::equal(present->witnesses(), testimony.witnesses());
+}
+
+// A tombstone may land at any time: see Note [Announcing]. Returns whether it can take no other job.
+Task<bool> announce_deletion(Quorum& quorum, const Testimony& testimony) {
+  const Hash job = Hash::from_bytes(testimony.subject());
+  co_await quorum.write(announcement(job));
+  const View view = co_await quorum.read({key_of(Kind::kJob, job)});
+  require_all_that_replicas_hold(view);
+  co_return !has_later_job(view, testimony);
+}
+
 }  // namespace
 
 // One that counts as up may be silent, or have no room for the record or for its chunks.
@@ -171,10 +185,7 @@ Task<Reply> WitnessService::hear_of_job(const Testimony& testimony) {
     *reply.add_records() = *grave;
     co_return reply;
   }
-  const auto present = view.get<JobRecord>(Kind::kJob, job);
-  if (present && !testimony.records().empty() &&
-      !std::ranges::equal(present->witnesses(), testimony.witnesses()))
-    co_return reply;
+  if (!testimony.records().empty() && has_later_job(view, testimony)) co_return reply;
   const bool is_lost = view.find(is_deletion ? Kind::kTombstone : Kind::kOutcome, job) == nullptr;
   if (is_lost) require_all_that_replicas_hold(view);
   if (is_lost && !is_deletion) {
@@ -196,6 +207,9 @@ Task<Reply> WitnessService::hear_of_job(const Testimony& testimony) {
       reply.set_more(true);
       reply.add_wanted(record.key());
       break;
+    }
+    if (record.key() == key_of(Kind::kTombstone, job)) {
+      if (!co_await announce_deletion(quorum_, testimony)) co_return Reply();
     }
     co_await quorum_.write(record);
   }

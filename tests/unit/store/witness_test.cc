@@ -1,5 +1,6 @@
 // What nodes keep for the store: see Note [Third copies] and Note [Ended credentials].
 #include "base/file.h"
+#include "simulation/known_bug.h"
 #include "unit/store/data_world.h"
 
 namespace lazuli::store {
@@ -17,10 +18,13 @@ class Witnesses : public testing::Test {
   }
   ~Witnesses() override { fs::remove_all(folder); }
 
-  void start_node(size_t node) {
+  void launch_node(size_t node) {
     const std::string name = std::to_string(node);
     world.network.emplace<ToyNode>(World::node_address(node), world.store.addresses(), name, world.log,
                                    Crash(), folder / name);
+  }
+  void start_node(size_t node) {
+    launch_node(node);
     world.network.run_for(2s);
   }
   void stop_node(size_t node) { world.network.crash(World::node_address(node)); }
@@ -320,6 +324,85 @@ TEST_F(Witnesses, ALateNodeNeitherDeletesNorEndsAJobThatWasSubmittedAfterTheRest
   EXPECT_EQ(world.status(running).state(), RUNNING);
   EXPECT_EQ(world.result(saved), Toy().output());
   EXPECT_TRUE(fs::is_empty(folder / "0"));
+}
+
+// The node's tombstone is slow to land, and in each turn the node starts a little later in the submission.
+TEST_F(Witnesses, NorOneThatIsSubmittedJustAsItJoins) {
+  const MemoryTable backup = back_up();
+  for (Duration delay{}; delay < 50ms; delay += 500us) {
+    const Toy toy{.key = std::to_string(delay.count())};
+    send_third_away();
+    remove(save(toy));
+    stop_node(0);
+    restore(backup);
+    world.jobs();
+    std::vector<Record> late;
+    tap_requests(world, [&](const net::Address&, const net::Message&, const Request& request) {
+      if (!writes(request, 'D')) return true;
+      late.push_back(request.write().records(0));
+      return false;
+    });
+    world.network.at(world.network.now() + delay, [&] { launch_node(0); });
+    Hash job;
+    const std::string exit = exit_of([&] { job = world.submit(toy); });
+    world.network.run_for(2s);
+    world.network.set_tap(nullptr);
+    if (!late.empty()) plant(world, late.front());
+    EXPECT_TRUE(exit != "0" || exit_of([&] { world.finish(job); }) == "0") << delay / 1us;
+    world.restart_all();
+  }
+}
+
+// Two old disks beside a third that was away leave just the same, and the deletion must then be repeated.
+TEST_F(Witnesses, ARestoreUndoesADeletionThatANodeKept) {
+  const Hash job = save();
+  const MemoryTable backup = back_up();
+  send_third_away();
+  remove(job);
+  restore(backup);
+  KNOWN_BUG(EXPECT_EQ(exit_of([&] { world.result(job); }), "0"), "has been deleted");
+}
+
+TEST_F(Witnesses, ItDoesIfTheNodesCopiesAreRemovedFirst) {
+  const Hash job = save();
+  const MemoryTable backup = back_up();
+  send_third_away();
+  remove(job);
+  stop_node(0);
+  fs::remove_all(folder / "0");
+  restore(backup);
+  start_node(0);
+  EXPECT_EQ(world.result(job), Toy().output());
+}
+
+TEST_F(Witnesses, NothingComesBackWhileTheirNodeIsLate) {
+  const Hash job = save();
+  const net::Identity ann = world.add_user("ann");
+  send_third_away();
+  remove(job);
+  revoke("ann");
+  stop_node(0);
+  lose_both_disks();
+  KNOWN_BUG(EXPECT_NE(exit_of([&] { world.result(job); }), "0"), "world.result(job)");
+  KNOWN_BUG(EXPECT_NE(use(ann), "0"), "use(ann)");
+  start_node(0);
+  expect_deleted(job);
+  EXPECT_THAT(use(ann), HasSubstr("has been revoked"));
+}
+
+TEST_F(Witnesses, AJobComesBackWithALargeInput) {
+  send_third_away();
+  const Toy toy{.text = "input", .input = toy_bytes("in", 5 * kChunkBytes), .key = "k"};
+  const Hash job = save(toy);
+  world.network.run_for(1s);
+  lose_both_disks();
+  EXPECT_TRUE(world.result(job) == toy.output());
+  Request request;
+  request.mutable_get_result()->set_job(bytes_of(job));
+  request.mutable_get_result()->set_of_input(true);
+  KNOWN_BUG(EXPECT_EQ(exit_of([&] { ask(world, request); }), "0"), "no longer in the store");
+  EXPECT_EQ(world.submit(toy), job);
+  EXPECT_TRUE(ask(world, request).data(0) == toy.input.substr(0, kChunkBytes));
 }
 
 TEST_F(Witnesses, ACopyIsMadeAndKeptWhileTheThirdReplicaIsBehindWithChunks) {
