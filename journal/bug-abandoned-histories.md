@@ -9,7 +9,7 @@ Cases: audit-1 and history-3; audit-2, which is partly open; and history-1 and h
 **Fix, for replicas** (`src/store/records/lineage.h`). Each start of several replicas at once stores a mark, which is confirmed once all three have synced it. Marks are ordinary records, so a folder's marks are its ancestors.
 A folder that lacks a confirmed mark is proved to be an old copy. It is set aside only if both peers hold that mark, agree about its own latest, and both lack some record of its. In every other case it merges, as before, so three replicas that are up never wait for each other.
 
-**Fix, for nodes.** A node's offer names its job's witnesses, and is dropped if the job that has the id has others. That covers its copy of an outcome too. A tombstone can still meet a submission in the moment between its check and its write.
+**Fix, for nodes.** A node's offer names its job's witnesses, and is dropped if the job that has the id has others. That covers its copy of an outcome too. A tombstone that was slow to land could still take a job that was acknowledged after that check. So the replica now announces it first, as for `delete`, and looks for the job again. A submission with `--id` looks for the announcement before and after it makes its job, which costs two more reads.
 
 **What failed** (af6d2f9d and 8738913a, undone). The note held a name and a generation, and a folder of a lower one that had records of its own was set aside.
 
@@ -28,10 +28,13 @@ A folder that lacks a confirmed mark is proved to be an old copy. It is set asid
 **Still open.**
 
 - Two replicas that are given such backups at once mix both histories. That is two losses at once. To the third they are what history-2's two earlier backups are, which must merge (`Histories.NorDoTwoAtOnce`).
-- No mark is confirmed while a replica has been away, or has had under 8 MiB free, ever since the restore. With two clocks set back past the abandoned history's last restart, that one seems the later.
-  Both mix as before. If a sound replica is away meanwhile, it is then the one that is set aside.
+- No mark is confirmed while a replica has been away, or has had under 8 MiB free, ever since the restore. Nor is one in a cluster that began on three empty folders and has only run jobs without `--id`, whose keys are all random.
+  With two clocks set back past the abandoned history's last restart, that one seems the later.
+  All of these mix as before. If a sound replica is away meanwhile, it is then the one that is set aside.
+- A node repeats a deletion that it kept, though the restore was meant to undo it (`Witnesses.ARestoreUndoes*`). No rule can mend that. Let C stop just after the backups, and A and B then delete a job. Restoring all three, and putting back only A and B, leave the same three folders and the same node.
+  The first must undo the deletion, and the second must not. Only the operator knows which, and says so by removing `witness/` (`Witnesses.ItDoesIf*`). The backup still has the job.
 
 **Cost.** Up to three records of about 100 bytes for each common start, kept for good, and 35 bytes in each side of a merge. An old copy sends its summaries to a peer once, and if that peer lacks some, it does not serve while the third is away.
 After two lost disks, once the cluster has gone on, restoring one replica no longer brings results back.
 
-**Tests.** `Histories.*`, `test_a_backup_of_an_abandoned_history_is_set_aside` and `Witnesses.ALateNodeNeitherDeletes*`.
+**Tests.** `Histories.*`, `test_a_backup_of_an_abandoned_history_is_set_aside`, `Witnesses.ALateNodeNeitherDeletes*` and `Witnesses.NorOneThatIsSubmitted*`.

@@ -22,7 +22,7 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
       ledger_(disk, settings.cluster, executor_, random_, settings.broken,
               [this](const Record& record) {
                 dispatcher_.on_stored(record);
-                marking_.on_stored();
+                marking_.on_stored(record);
                 shares_.on_stored();
                 snapshots_.on_stored(record);
               }),
@@ -338,8 +338,7 @@ Task<Reply> Replica::answer_when_serving(Request& request) {
     case Request::kWitness:
       co_return co_await witnesses_.hear(request.witness());
     case Request::kMark:
-      co_await marking_.take(request.mark());
-      break;
+      co_return co_await marking_.take(request.mark());
     case Request::kPutRemains:
       co_await jobs_.put_remains(request.put_remains());
       break;

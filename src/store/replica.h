@@ -71,7 +71,7 @@ class Replica : public net::Process {
   DiskShares shares_;
   Roster roster_;
   WitnessService witnesses_{rpc_, ledger_, quorum_, loss_alarm_, roster_};
-  Marking marking_{executor_, peers_, ledger_, merger_, quorum_, clock_};
+  Marking marking_{executor_, peers_, ledger_, quorum_, clock_};
   Hearing hearing_{rpc_, ledger_, merger_, loss_alarm_, roster_, marking_};
   CodeService code_;
   Dispatcher dispatcher_;

@@ -82,12 +82,6 @@ uint64_t Merger::free_bytes(uint64_t unheard_bytes) const {
   return disks[kReplicas - kMajority];
 }
 
-uint64_t Merger::least_free_bytes() const {
-  uint64_t least = ledger_.free_bytes();
-  for (const size_t peer : peers_.others()) least = std::min(least, sources_.at(peer).free_bytes.value_or(0));
-  return least;
-}
-
 std::optional<uint64_t> Merger::unix_ms_of(size_t peer) const {
   const std::optional<Duration>& offset = sources_.at(peer).unix_offset;
   if (!offset) return std::nullopt;

@@ -61,7 +61,6 @@ class Merger {
          std::function<void(const Record&)> on_left_out);
 
   [[nodiscard]] bool serving() const { return serving_life_ == ledger_.life(); }
-  [[nodiscard]] bool has_read_both() const { return is_merged(&Source::read_life) && serving(); }
   // With nothing left out, and every record checked: another replica's disk may be replaced.
   [[nodiscard]] bool merged() const { return is_whole() && ledger_.is_checked() && has_heard_nodes(); }
   // Never merged while it has debts, but for bulky ones.
@@ -72,8 +71,6 @@ class Merger {
   // What a majority of the disks has room for, as last heard. A peer that has not been heard since the start
   // is taken to have `unheard_bytes`.
   [[nodiscard]] uint64_t free_bytes(uint64_t unheard_bytes) const;
-  // Likewise what all three have room for, with none on a peer that has not been heard.
-  [[nodiscard]] uint64_t least_free_bytes() const;
   // About what a peer's clock says now, if it has been heard since the start.
   [[nodiscard]] std::optional<uint64_t> unix_ms_of(size_t peer) const;
   // Throws StoreError (kUnavailable) unless serving, and not retired.
@@ -147,6 +144,7 @@ class Merger {
 
   [[nodiscard]] bool is_merged(uint64_t Source::* life) const;
   [[nodiscard]] bool is_whole() const { return is_merged(&Source::whole_life); }
+  [[nodiscard]] bool has_read_both() const { return is_merged(&Source::read_life) && serving(); }
   [[nodiscard]] bool has_heard_nodes() const {
     return heard_life_ == ledger_.life() || is_merged(&Source::told_life);
   }
