@@ -109,7 +109,10 @@ def test_a_backup_of_an_abandoned_history_is_set_aside(replicas, tmp_path):
     back_up("monday.db")
     replicas.ok("delete", save())
     back_up("tuesday.db")
+    replicas.stop("node")
+    shutil.rmtree(tmp_path / "node")  # It may have kept the deletion.
     restore("monday.db", *ALL)
+    replicas.node()
     job = save()
     wait_for(lambda: marks(replicas.file(1)) - marks(tmp_path / "tuesday.db"), "the restore to be marked")
     restore("tuesday.db", 0)
