@@ -1,7 +1,7 @@
 """A job fails for memory only if what it really needs is over its limit, or fits no node."""
 
 import pytest
-from harness import Lazuli, wait_for
+from harness import Lazuli, wait_for, workers_of
 from known_bugs import TRIES, known_bug
 from programs import REPOSITORY
 from replica_set import replica_set
@@ -178,18 +178,24 @@ def test_a_node_stays_within_its_limit(make_cluster):
         assert peak_bytes <= 64 << 20
 
 
+def nodes_with_a_part(cluster, disk):
+    """A root with a disk needs no peer, and its few sparks may have ended before the job has spread."""
+    return [name for name in ("node0", "node1")
+            if disk == NO_DISK or workers_of(cluster.members()[name]["pid"]) or "has held" in cluster.log(name)]
+
+
 @WITH_A_DISK_OR_NONE
 def test_a_node_that_deposits_stays_near_its_limit(make_cluster, disk):
     cluster = make_cluster(2, "--threads=1", "--node-memory=128M", *disk, "--log-level=debug")
     cluster.ok("run", "--time-limit=140", REPOSITORY / "tests/simulation/Late.hs", "--", 20_000_000, 7_000_000)
-    assert max(map(cluster.worker_peak_bytes, ["node0", "node1"])) <= (128 + 64) << 20
+    assert max(map(cluster.worker_peak_bytes, nodes_with_a_part(cluster, disk))) <= (128 + 64) << 20
 
 
 @WITH_A_DISK_OR_NONE
 def test_a_deposit_makes_no_second_copy_of_the_heap(make_cluster, disk):
     cluster = make_cluster(2, "--threads=1", "--node-memory=256M", *disk, "--log-level=debug")
     cluster.ok("run", "--time-limit=140", REPOSITORY / "tests/simulation/Late.hs", "--", 20_000_000, 14_000_000)
-    assert max(cluster.peak_bytes("node0"), cluster.peak_bytes("node1")) <= (256 + 128) << 20
+    assert max(map(cluster.peak_bytes, nodes_with_a_part(cluster, disk))) <= (256 + 128) << 20
 
 
 def bytes_moved_to_scan_75_mib(make_cluster, passes, disk):
