@@ -11,5 +11,4 @@ when only a recipe kept that. The next mention named the node itself as the sour
 
 **Test.** `Loans.APlaceholderThatOnlyARecipeKeptDoesNotStandForANewMention`. **Cost.** None.
 
-**The repairs on crowded cores.** Testers twice saw repairs there with no fault, and kept no logs. This bug could explain the job that also had detours. The other may have relieved a straggler, which counts among
-`repairs`. Five jobs on 48 nodes that shared four cores had none, so neither is shown.
+It may explain some [repairs that testers saw on crowded cores](repairs-on-crowded-cores.md).
