@@ -15,7 +15,7 @@ namespace {
 
 // The constructors of Control.Parallel.Memo's Lookup.
 constexpr Header kFound = Header::make(Kind::Constructor, 0, 1);
-constexpr Header kTicket = Header::make(Kind::Constructor, 1, 1, 2);
+constexpr Header kTicket = Header::make(Kind::Constructor, 1, 1, 3);
 
 // What an evaluator makes beyond this, while the link is behind, is not pushed.
 constexpr size_t kMostOutboxBytes = size_t{256} << 10;
@@ -30,7 +30,7 @@ bool is_word(Value flat) { return flat.is_immediate() || flat.kind() == Kind::Co
 uint64_t word_in(Value flat) { return flat.is_immediate() ? flat.payload() : flat.raw(0); }
 size_t used_bytes(Value draft) { return (draft.object()[1] + 7) / 8 - sizeof(uint64_t); }
 
-Digest key_in(Value ticket) { return {ticket.raw(0), ticket.raw(1)}; }
+Digest key_in(Value ticket) { return {ticket.raw(1), ticket.raw(2)}; }
 
 OpenEntry* entry_at(const WriteOnceTable::Place& place) {
   return reinterpret_cast<OpenEntry*>(place.mark().value_or(0));  // NOLINT(performance-no-int-to-ptr)
@@ -94,8 +94,7 @@ Value Service::find(Value name, Value key) {
   }
   const Value ticket = heap_.allocate_small(kTicket, /*is_lasting=*/false);
   heap_.write(ticket.pointer(0), name);
-  ticket.raw(0) = digest.low;
-  ticket.raw(1) = digest.high;
+  std::ranges::copy(std::array{table.number, digest.low, digest.high}, &ticket.raw(0));
   return ticket;
 }
 
@@ -124,9 +123,10 @@ bool Service::should_audit(Digest key, bool is_news) {
 }
 
 Value Service::begin(uint32_t task, Value ticket, Value thunk) {
-  MemoTable* const table = &table_of(ticket.pointer(0));
-  if (Recursion* const recursion = recursions_.find(task, table->number)) recursion->enter();
-  if (kAudit && std::exchange(desks_[heap::this_evaluator()].audited, {}) == key_in(ticket))
+  if (Recursion* const recursion = recursions_.find(task, ticket.raw(0))) recursion->enter();
+  MemoTable* const table = table_for(ticket);
+  if (table == nullptr ||
+      (kAudit && std::exchange(desks_[heap::this_evaluator()].audited, {}) == key_in(ticket)))
     return found(heap_, thunk);
   WriteOnceTable::Place place(table->entries, key_in(ticket));
   if (!place.value().empty()) return found(heap_, value_of(place.value()));
@@ -139,7 +139,8 @@ Value Service::begin(uint32_t task, Value ticket, Value thunk) {
 }
 
 void Service::store(uint32_t task, Value ticket, Value value) {
-  MemoTable* const table = &table_of(ticket.pointer(0));
+  MemoTable* const table = table_for(ticket);
+  if (table == nullptr) return;
   const uint64_t word = is_word(value) ? word_in(value) : 0;
   const std::string_view bytes =
       is_word(value)
@@ -207,6 +208,12 @@ MemoTable& Service::table_of(Value name) {
   Recent& known = recent(number_in(name.bytes()));
   if (known.name != name) known = {name, table_named(name)};
   return *known.table;
+}
+
+// Like any field, the name may have been spilled, left on another node, or lost.
+MemoTable* Service::table_for(Value ticket) {
+  const Value name = follow(ticket.pointer(0));
+  return name.is_evaluated() && name.kind() == Kind::Bytes ? &table_of(name) : table_numbered(ticket.raw(0));
 }
 
 MemoTable* Service::table_numbered(uint64_t number) {

@@ -6,7 +6,7 @@
 // leads. So whoever else needs it waits for a blackhole, and urgency, failures, <<loop>> and garbage are what
 // they are for any thunk.
 //
-//   MemoFind    gives the value, or else a *ticket*: the table's name and the key's digest
+//   MemoFind    gives the value, or else a *ticket*: the table's name and number, and the key's digest
 //   MemoBegin   takes a ticket and a thunk, and gives what to enter: that thunk, or one that was first
 //   MemoStore   takes the ticket and the value
 //
@@ -108,7 +108,8 @@ class Service : private heap::Roots {
   Recent& recent(uint64_t number);
   // It is made again if it has gone.
   MemoTable& table_of(Value name);
-  // Null if it has gone.
+  // These two give null if it has gone, and cannot be made again.
+  MemoTable* table_for(Value ticket);
   MemoTable* table_numbered(uint64_t number);
   TablePointer table_named(Value name);
   // These four are called under the mutex.

@@ -29,6 +29,9 @@ add_test(NAME simulation_repeats COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/seeds_repea
 add_test(NAME simulation_tables COMMAND simulate --seeds 280 --shapes tables)
 add_test(NAME simulation_memos COMMAND simulate --seeds 144 --shapes memos)
 add_test(NAME simulation_alikes COMMAND simulate --seeds 140 --shapes alikes)
+# A memo table's name is spilled while an entry is under way.
+add_test(NAME simulation_spilled_table_names COMMAND simulate --first 52000083 --seeds 1 --faults lost-spills --shapes
+                                                     alikes)
 add_test(NAME simulation_eager COMMAND simulate --first 3000 --seeds 150)
 add_test(NAME simulation_eager_alikes COMMAND simulate --first 1000 --seeds 210 --shapes alikes)
 add_test(NAME simulation_eager_rollbacks COMMAND simulate --seeds 70 --faults rollbacks-and-any --shapes alikes)

@@ -11,7 +11,7 @@ import Lazuli.Key
 import Lazuli.Prim
 
 -- | 'Absent' is a ticket.
-data Lookup flat = Found flat | Absent !Bytes !Int !Int
+data Lookup flat = Found flat | Absent Bytes !Int !Int !Int
 
 foreign import prim "MemoOpen" memoOpen :: a -> Bytes
 foreign import prim "MemoFind" memoFind :: Bytes -> key -> Lookup flat
