@@ -11,3 +11,6 @@ and so hid a test that could not bring its nodes up.
 The test of compile time showed its bug in only one run of four at 2,500 locals, so it now tries 10,000 first.
 
 **Cost.** None, unless a bug is mended: its test then runs 20 times before it fails for its mark.
+
+**Later.** The checker of the tests, a model, found that no test noticed two of the 79 broken rules. The patch for `grown` had left the searches' spare budget, and now takes that too.
+With `lent-selector` broken, 11,500 seeds passed, so `Crossings.ALentSelectorIsRunAgain` now guards it.

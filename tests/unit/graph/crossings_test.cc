@@ -78,5 +78,36 @@ TEST(Crossings, UnreadElementsStillComeManyAtATimeAfterARestore) {
   KNOWN_BUG(EXPECT_LT(round_trips, kLength / 100), "round_trips");
 }
 
+// The borrower's selector has become its field, which must not get the selector's recipe.
+TEST(Crossings, ALentSelectorIsRunAgain) {
+  constexpr Header kFirst = Header::make(Kind::Selector, 0x2000'0300, 1);
+  Heaps before(2, 0, {kSpark, kFirst});
+  const heap::Handle selector = before[0].keep(before[0].make(kFirst, {before[0].spark({})}));
+  const heap::Handle borrowed = before.lend(0, 1, selector.get());
+
+  Heaps after(1, 0, {kSpark, kFirst});
+  const Value recipe = after[0].make(kFirst, {after[0].spark({})});
+  const Value field = after[0].pair({}, {});
+  const Value stand_in = after[0].machine.make_remote(0, 1, 0);
+  stand_in.raw(0) = 0;
+  CrossingsJoiner joiner(after[0].graph.innards(),
+                         {{Heaps::peer(0), Heaps::peer(0)}, {Heaps::peer(1), Heaps::peer(0)}}, {});
+  for (const size_t node : {0, 1}) {
+    std::vector<Value> values;
+    CrossingsWriter writer(before[node].graph.innards(), [&](Value value) {
+      const bool is_selector = !value.is_evaluated() && value.kind() == Kind::Selector;
+      values.push_back(!is_selector ? after[0].spark({}) : node == 0 ? recipe : field);
+      return values.size() - 1;
+    });
+    if (node == 0) writer.add_import(follow(selector.get()));
+    const std::string part = writer.finish();
+    ASSERT_EQ(std::ranges::count(values, node == 0 ? recipe : field), 1);
+    joiner.add_part(part, values, std::span(&stand_in, node == 0 ? 1 : 0));
+  }
+  joiner.join_here();
+  EXPECT_NE(follow(stand_in), field);
+  EXPECT_EQ(follow(stand_in), recipe);
+}
+
 }  // namespace
 }  // namespace lazuli::graph
