@@ -17,7 +17,20 @@ Case `cabal-1`, found by the tester of Cabal packages, a model. The fixer, a mod
 **Cause.** A job's check compared single imports with single bounds. Cabal's rule is about the whole build.
 
 **Fix.** `build_plan.cc` looks for one push of each package that is needed, which together meet all bounds and give the job's modules: see Note [Plans]. It runs for each push that a job imports from,
-if any module that this leads to has changed, and for a new push. A name in `build-depends` excludes other users' packages only if the push imported from its owner's own.
+if any module that this leads to has changed, and for a new push. A name in `build-depends` means the package that the push imported from. If it imported from none, it means
+its owner's own if the stamps say that this was there, and otherwise any.
+
+**What the first version missed** (cases `plan-1` to `plan-4` and the fifth form of `cabal-1`, from the tester of plans and that of Cabal packages, models):
+
+| How it showed | Fix |
+| --- | --- |
+| Refused: a bound was held against another user's package of that name | The rule for names, above |
+| Refused: after `push FILE` with a lifted bound, a sibling's old bound held for the file | The newest Cabal file speaks for the modules that it leaves out, except in their own plans |
+| Refused: a file in a module's place counted as of any unpushed package, for a new indirect importer | Each importer's record says which package it meant |
+| Refused: ten packages with two pushes each used up the tries | The recorded push comes first, and one whose needs cannot be met is dropped at once |
+| Silent: a re-export that a dependency uses had moved | Every module of the plan must see its imports |
+| Silent: a file with the recorded text lost its package's bounds | It stands for that version |
+| Silent: a third module's pin gave halves of two pushes, or a module with no version for a bound | Both are refused |
 
 | Option | Why not |
 | --- | --- |
@@ -30,4 +43,4 @@ where the newest pushes made one. Before the fix, 32 of those histories gave 12 
 **Cost.** After a change, a job reads the records of all that the importer leads to, and each seal of the packages that it needs but takes nothing from. The search gives up, and refuses, after 1,000 tries.
 A copy from outside the bounds is refused once a module below it changes, even if Cabal would build the same texts.
 
-**Tests.** In `tests/cluster/test_package_clashes.py`: `test_a_bound_holds_*`, `test_the_bounds_of_a_package_that_exports*`, `test_a_file_that_copies*` and `test_a_file_that_is_a_copy*`.
+**Tests.** In `tests/cluster/test_package_clashes.py`: `test_a_bound_holds_if*` and those that follow it.

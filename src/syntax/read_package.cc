@@ -114,9 +114,14 @@ Package read_part(const fs::path& file, const std::string& name, CabalLibrary li
   return part;
 }
 
-// `path` is a whole path of the file.
-std::optional<Package> read_if_in_library(const fs::path& file, const fs::path& path,
-                                          const std::vector<std::string>& extensions) {
+struct Listing {
+  std::string module;
+  CabalLibrary library;
+};
+
+// In the nearest Cabal file above `path`, which is a whole path of the file.
+std::optional<Listing> listing_of(const fs::path& file, const fs::path& path,
+                                  const std::vector<std::string>& extensions) {
   std::string name = path.stem();
   std::set<std::string> names{name};  // That its path could spell.
   fs::path folder = path.parent_path();
@@ -133,10 +138,47 @@ std::optional<Package> read_if_in_library(const fs::path& file, const fs::path& 
     const std::optional<fs::path> found = find_module(library.lookup.folders, module);
     const bool is_listed =
         std::ranges::count(library.exposed, module) + std::ranges::count(library.hidden, module) > 0;
-    if (is_listed && found && fs::equivalent(*found, file))
-      return read_part(file, module, std::move(library));
+    if (is_listed && found && fs::equivalent(*found, file)) return Listing{module, std::move(library)};
   }
   return std::nullopt;
+}
+
+std::optional<Listing> listing_of(const fs::path& file, const std::vector<std::string>& extensions) {
+  if (!fs::is_regular_file(file)) return std::nullopt;
+  // A link may stand in a package, or lead into one.
+  std::error_code nameless;
+  for (const fs::path& path : {absolute(file).lexically_normal(), canonical(file, nameless)}) {
+    if (!fs::equivalent(path, file, nameless)) continue;
+    if (std::optional<Listing> listing = listing_of(file, path, extensions)) return listing;
+  }
+  return std::nullopt;
+}
+
+bool is_inside_a_package(fs::path folder) {
+  while (folder.has_relative_path()) {
+    folder = folder.parent_path();
+    if (!cabal_files_in(folder, fs::directory_options::skip_permission_denied).empty()) return true;
+  }
+  return false;
+}
+
+// For a module of a plain folder inside a package. A Cabal file that is refused says nothing.
+void refuse_loss_of_options(const ModuleFile& module, const std::vector<std::string>& extensions) {
+  std::optional<Listing> listing;
+  try {
+    listing = listing_of(module.file_name, extensions);
+  } catch (const Error&) {
+    return;
+  }
+  if (!listing) return;
+  Lookup& lookup = listing->library.lookup;
+  // Those that were given on the command line are not lost.
+  std::erase_if(lookup.extensions,
+                [&](const std::string& one) { return std::ranges::count(extensions, one) > 0; });
+  std::ranges::copy(extensions, std::back_inserter(lookup.extensions));
+  if (read_module(module.file_name, lookup).text == module.text) return;
+  throw Error("{} would lose the options of the package {}: push {}, or a copy of this folder outside it",
+              module.file_name, listing->library.package, lookup.package_folder.string());
 }
 
 }  // namespace
@@ -147,7 +189,11 @@ Package read_package(const fs::path& folder, const std::vector<std::string>& ext
     if (exists(folder / "package.yaml"))
       throw Error("{} has a package.yaml: run hpack to make its Cabal file", folder.string());
     const Lookup lookup{.folders = {folder}, .extensions = extensions};
-    return {.modules = read_all(folder, Walk(lookup).names(), lookup)};
+    Package plain{.modules = read_all(folder, Walk(lookup).names(), lookup)};
+    if (is_inside_a_package(canonical(folder))) {
+      for (const ModuleFile& module : plain.modules) refuse_loss_of_options(module, extensions);
+    }
+    return plain;
   }
   CabalLibrary library = library_of(cabal_files, extensions);
   std::vector<std::string> names = library.exposed;
@@ -158,14 +204,8 @@ Package read_package(const fs::path& folder, const std::vector<std::string>& ext
 }
 
 Package read_alone(const fs::path& file, const std::vector<std::string>& extensions) {
-  if (fs::is_regular_file(file)) {
-    // A link may stand in a package, or lead into one.
-    std::error_code nameless;
-    for (const fs::path& path : {absolute(file).lexically_normal(), canonical(file, nameless)}) {
-      if (!fs::equivalent(path, file, nameless)) continue;
-      if (std::optional<Package> part = read_if_in_library(file, path, extensions)) return std::move(*part);
-    }
-  }
+  if (std::optional<Listing> listing = listing_of(file, extensions))
+    return read_part(file, listing->module, std::move(listing->library));
   return {.modules = {read_module(file, {.extensions = extensions})}};
 }
 

@@ -414,3 +414,92 @@ def test_a_file_in_the_place_of_a_packages_module_is_of_no_other(cluster, push, 
     push("bands", needs="drums <2, unpushed <2", Band="Drum")
     cluster.ok("push", program(module_text("Drum", 2), "alone/Drum.hs"))
     assert cluster.ok("eval", printing("Band")) == "[2]\n"
+    push("gigs", needs="bands", Gig="Band")
+
+
+def test_a_bound_does_not_hold_for_a_namesake_that_a_dependency_needs(cluster, package, printing):
+    def push_as(user, *names, file="", **modules):
+        cluster.ok("push", f"--user={user}", package(*names, **modules) / file)
+    push_as("amy", "commons", Glue=1)
+    push_as("cy", "commons", version="5", Tape=2)
+    push_as("cy", "boxes", needs="commons >=5", Box="Tape")
+    push_as("bob", "crates", needs="commons <2, boxes", Crate="Box", Lid="Glue")
+    for file in ("", "Parcel.hs"):
+        push_as("amy", "parcels", file=file, needs="commons <2, boxes", Parcel="Box", Label="Glue")
+    push_as("cy", "commons", version="5", Tape=3)
+    assert cluster.ok("eval", printing("Crate", "Parcel")) == "[3,3]\n"
+    push_as("cy", "wraps", version="5", Wrap=1)
+    push_as("cy", "gifts", needs="wraps >=5", Gift="Wrap")
+    push_as("amy", "wraps", needs="gifts", Ribbon="Gift")
+
+
+def test_a_file_may_lift_a_bound_that_its_siblings_do_not_use(cluster, push, package, printing, program):
+    push("oils", Oil=1)
+    push("salads", needs="oils <2", Salad="Oil", Herb=1)
+    push("oils", version="2", Oil=2)
+    package("salads", needs="oils <3", Salad=0, Herb=1)
+    salad = "module Salad where\nimport qualified Herb\nimport qualified Oil\nvalue = Herb.value + Oil.value\n"
+    cluster.ok("push", program(salad, "salads/Salad.hs"))
+    assert cluster.ok("eval", printing("Salad")) == "[3]\n"
+
+
+def test_a_plan_is_found_among_many_packages_that_have_moved_on(cluster, push, printing):
+    twigs = {f"twig{i}x": f"Twig{i}" for i in range(10)}
+    push("trunks", Trunk=1)
+    push("barks", Bark=1)
+    for name, module in twigs.items():
+        push(name, needs="trunks <2", **{module: "Trunk"})
+    crowns = {"Crown": "Bark"} | {f"Bud{module}": module for module in twigs.values()}
+    push("crowns", needs=f"{', '.join(twigs)}, barks, trunks <2", **crowns)
+    push("trunks", version="2", Trunk=1)
+    for name, module in twigs.items():
+        push(name, version="2", needs="trunks >=2", **{module: "Trunk"})
+    push("barks", Bark=2)
+    assert cluster.ok("eval", printing(*crowns)) == f"[2{',1' * 10}]\n"
+
+
+def test_a_dependency_keeps_what_it_imports_through_a_reexport(cluster, push, package):
+    push("pines", Cone=2)
+    push("firs", Cone=77)
+    push("groves", needs="firs", fields="reexported-modules: Cone", Grove=0)
+    push("jays", needs="groves", Jay="Cone")
+    push("groves", version="2", needs="pines", fields="reexported-modules: Cone", Grove=0)
+    assert "no longer export" in cluster.fails(1, "push", package("hawks", needs="jays, groves >=2", Hawk="Jay"))
+
+
+def test_a_file_that_is_a_copy_keeps_the_bounds_of_its_package(cluster, push, printing, program):
+    push("salts", Salt=1)
+    push("soups", needs="salts", Soup=0)
+    push("soups", version="2", needs="salts <2", Soup="Salt")
+    push("meals", needs="soups", Meal="Soup")
+    push("salts", version="2", Salt=77)
+    program(module_text("Soup", "Salt"), "Soup.hs")
+    assert "soups.cabal:7: " in cluster.fails(1, "eval", printing("Meal"))
+
+
+def test_a_pin_of_a_third_module_does_not_mix_two_pushes_of_a_dependency(cluster, push, printing, program):
+    push("codes", Encode=77, Decode=77)
+    cluster.ok("push", program(module_text("Spy", "Encode"), "alone/Spy.hs"))
+    push("codes", version="2", Encode=2, Decode=2)
+    push("radios", needs="codes", Send="Encode", Hear="Decode")
+    assert "of two pushes of codes" in cluster.fails(1, "eval", "--pin=Spy=1", printing("Spy", "Send", "Hear"))
+
+
+def test_nor_does_it_meet_a_bound_with_a_module_of_no_version(cluster, push, printing, program):
+    cluster.ok("push", program(module_text("Key", 77), "alone/Key.hs"))
+    cluster.ok("push", program(module_text("Thief", "Key"), "alone/Thief.hs"))
+    push("keys", version="2", Key=2)
+    push("locks", needs="keys >=2", Lock="Key")
+    assert "Key=1, which could be of keys" in cluster.fails(1, "eval", "--pin=Thief=1", printing("Thief", "Lock"))
+
+
+def test_a_folder_inside_a_package_does_not_lose_its_options(cluster, program):
+    def cabal(fields):
+        program("cabal-version: 2.2\nname: kites\nversion: 1\nlibrary\n  exposed-modules: Kite\n"
+                f"  hs-source-dirs: src\n  build-depends: base\n  {fields}\n", "kites/kites.cabal")
+    folder = program(module_text("Kite", 1), "kites/src/Kite.hs").parent
+    cabal("ghc-options: -Wall")
+    cluster.ok("push", folder)
+    cabal("default-extensions: BangPatterns")
+    assert "would lose the options of the package kites" in cluster.fails(1, "push", folder)
+    cluster.ok("push", "-XBangPatterns", folder)

@@ -67,25 +67,43 @@ class BuildPlans::Search {
     const std::vector<std::string> changed = changed_modules();
     if (changed.empty()) return std::nullopt;
     const std::set<std::string> affected = with_importers(changed);
-    for (const auto& [name, importers] : imported_by_) {
-      if (plans_.modules_.at(name)->version() == 0) continue;
+    for (const auto& [name, record] : taken_) {
       if (!affected.contains(name)) {
         keep(name);
-      } else if (!require(taken(name))) {
+      } else if (!require(*record)) {
         return obstacle_;
       }
     }
     if (std::ranges::all_of(changed, [&](const std::string& name) { return has_no_unknown_version(name); }) &&
         complete(0, 0))
       return std::nullopt;
+    if (tries_ > kMaxTries) return "the dependencies have too many versions to try them all";
     return obstacle_;
   }
 
  private:
   using Pushes = std::vector<const ModuleRecord*>;
 
-  const ModuleRecord& taken(const std::string& name) {
-    return plans_.load(name, plans_.modules_.at(name)->version());
+  [[nodiscard]] const ModuleRecord& taken(const std::string& name) const { return *taken_.at(name); }
+
+  // A file that is a copy of what was recorded stands for that, or for its package's newest if that is too.
+  const ModuleRecord* record_for(const Source& source) {
+    const std::string& name = source.module();
+    if (source.version() != 0) return &plans_.load(name, source.version());
+    if (!recorded_.contains(name)) return nullptr;
+    const ModuleRecord& recorded = plans_.load(name, recorded_.at(name));
+    if (recorded.source().text() != source.text()) return nullptr;
+    const ModuleRecord newest = plans_.records_.newest(name).value_or(recorded);
+    if (newest.source().text() != source.text() || newest.cabal().name() != recorded.cabal().name())
+      return &recorded;
+    return &plans_.load(name, newest.source().version());
+  }
+
+  // What a module's import was when that module was pushed, if it was a pushed one.
+  const ModuleRecord* import_of(const ModuleRecord& importer, const std::string& name) {
+    const auto& imports = importer.imports().versions();
+    const auto found = std::ranges::find(imports, name, &ModuleVersion::module);
+    return found == imports.end() ? nullptr : &plans_.load(name, found->version());
   }
 
   void follow_imports() {
@@ -99,13 +117,15 @@ class BuildPlans::Search {
         imported_by_[name].insert(found[i]->module());
       }
     }
+    for (const auto& [name, importers] : imported_by_) {
+      if (const ModuleRecord* record = record_for(*plans_.modules_.at(name))) taken_[name] = record;
+    }
   }
 
   std::vector<std::string> changed_modules() {
     std::vector<std::string> changed;
-    for (const auto& [name, importers] : imported_by_) {
-      const Source& source = *plans_.modules_.at(name);
-      if (source.version() == 0) continue;
+    for (const auto& [name, record] : taken_) {
+      const Source& source = record->source();
       const auto recorded = recorded_.find(name);
       if (recorded == recorded_.end() ||
           (recorded->second != source.version() &&
@@ -129,8 +149,8 @@ class BuildPlans::Search {
   void keep(const std::string& name) {
     const ModuleRecord& recorded = plans_.load(name, recorded_.at(name));
     const std::string& package = recorded.cabal().name();
-    if (taken(name).cabal().name() == package) kept_[package].push_back(&taken(name));
     kept_[package].push_back(&recorded);
+    if (taken(name).cabal().name() == package) kept_[package].push_back(&taken(name));
   }
 
   bool require(const ModuleRecord& push) {
@@ -145,19 +165,58 @@ class BuildPlans::Search {
                                [&](const ModuleRecord* one) { return one->package() == push.package(); });
   }
 
-  // Whether that may be the package which its name means in the asker's `build-depends`. An owner's own comes
-  // first, but only if it was there when the asker was pushed.
+  // Whose package the name means in the asker's `build-depends`, or nothing if that is not known.
+  const std::optional<std::string>& owner_meant(const ModuleRecord& asker, const std::string& package) {
+    const auto [entry, is_new] = owners_.try_emplace({asker.package(), package});
+    if (!is_new) return entry->second;
+    for (const ModuleRecord* import : direct_imports(asker)) {
+      if (import->cabal().name() == package) return entry->second = owner_of(*import);
+    }
+    const std::vector<Record> own = plans_.records_.versions_of(seal_of(owner_of(asker), package));
+    if (!own.empty() && (asker.package().empty() || plans_.records_.load(own[0]).version().pushed_unix_ms() <=
+                                                        asker.version().pushed_unix_ms()))
+      entry->second = owner_of(asker);
+    return entry->second;
+  }
+
+  // Of all its modules, when it was pushed. A push has no hash while it is being made.
+  Pushes direct_imports(const ModuleRecord& push) {
+    Pushes imports;
+    for (const ModuleRecord& importer : importers_) {
+      for (const std::string& name : importer.source().imports()) {
+        if (push.package().empty() && taken_.contains(name)) imports.push_back(&taken(name));
+      }
+    }
+    for (const std::string& sibling : push.package_modules()) {
+      const ModuleRecord& importer = plans_.load(sibling, push.source().version());
+      for (const std::string& name : importer.source().imports()) {
+        if (const ModuleRecord* import = import_of(importer, name)) imports.push_back(import);
+      }
+    }
+    return imports;
+  }
+
   bool means(const ModuleRecord& asker, const ModuleRecord& push) {
-    const std::string& owner = owner_of(asker);
     const std::string& package = push.cabal().name();
-    if (owner == owner_of(push) || !plans_.records_.newest(seal_of(owner, package))) return true;
-    if (asker.package().empty()) return false;  // It is being pushed now.
-    return std::ranges::none_of(asker.package_modules(), [&](const std::string& name) {
-      const auto& imports = plans_.load(name, asker.source().version()).imports().versions();
-      return std::ranges::any_of(imports, [&](const ModuleVersion& import) {
-        return is_of_package(plans_.load(import.module(), import.version()), owner, package);
-      });
-    });
+    const auto is_its_own = [&](const ModuleRecord& seal) { return owner_of(seal) == owner_of(push); };
+    return std::ranges::all_of(plans_.namesakes(package), is_its_own) ||
+           owner_meant(asker, package).value_or(owner_of(push)) == owner_of(push);
+  }
+
+  // A later push of one file brings a Cabal file for the modules that it leaves out. Each of those still
+  // keeps its own bounds in its own plan.
+  const CabalFile& bounds_of(const ModuleRecord& push) {
+    const ModuleRecord& front = importers_.front();
+    const std::string& package = push.cabal().name();
+    if (&push == &front) return push.cabal();
+    const ModuleRecord& last = front.package().empty() && is_of_package(front, owner_of(push), package)
+                                   ? front
+                                   : plans_.newest_seal(owner_of(push), package);
+    const std::string& name = push.source().module();
+    const bool is_left_out =
+        std::ranges::count(last.cabal().left_out(), name) > 0 &&
+        last_version_in(plans_.records_, owner_of(push), package, name) == push.source().version();
+    return is_left_out ? last.cabal() : push.cabal();
   }
 
   [[nodiscard]] bool is_pinned(const ModuleRecord& push) const {
@@ -168,7 +227,7 @@ class BuildPlans::Search {
 
   std::optional<std::string> objection(const ModuleRecord& asker, const ModuleRecord& push) {
     const CabalFile& cabal = push.cabal();
-    const std::optional<std::string> bound = unmet_bound(asker.cabal(), cabal.name(), cabal.version());
+    const std::optional<std::string> bound = unmet_bound(bounds_of(asker), cabal.name(), cabal.version());
     if (!bound || is_pinned(push) || !means(asker, push)) return std::nullopt;
     const std::string module = is_seal(push.source().module()) || push.source().version() == 0
                                    ? ""
@@ -177,32 +236,51 @@ class BuildPlans::Search {
                        module, cabal.name(), cabal.version());
   }
 
-  bool fits(const ModuleRecord& push) {
-    return std::ranges::all_of(plan_, [&](const ModuleRecord* other) {
-      std::optional<std::string> found = objection(*other, push);
-      if (!found) found = objection(push, *other);
-      return !found || fail(*found);
+  // A pin of a third module may have set back some of the package's modules, and not the others.
+  bool has_its_modules(const ModuleRecord& push) {
+    return std::ranges::all_of(push.package_modules(), [&](const std::string& name) {
+      if (!taken_.contains(name)) return true;
+      const ModuleRecord& module = taken(name);
+      const uint64_t version = push.source().version();
+      const bool is_later_file = module.source().version() > version && !module.cabal().left_out().empty();
+      return module.source().version() == version || is_later_file ||
+             !is_of_package(module, owner_of(push), push.cabal().name()) ||
+             module.source().text() == plans_.load(name, version).source().text() || is_pinned(push) ||
+             is_pinned(module) ||
+             fail(fmt::format("the package {} would get {} and {}, of two pushes of {}",
+                              importers_.front().cabal().name(), describe(push.source()),
+                              describe(module.source()), push.cabal().name()));
     });
   }
 
-  // The first obstacle is that of the newest pushes.
+  bool fits(const ModuleRecord& push) {
+    return has_its_modules(push) && std::ranges::all_of(plan_, [&](const ModuleRecord* other) {
+             std::optional<std::string> found = objection(*other, push);
+             if (!found) found = objection(push, *other);
+             return !found || fail(*found);
+           });
+  }
+
+  // Only the first obstacle is reported.
   bool fail(const std::string& obstacle) {
     if (!obstacle_) obstacle_ = obstacle;
     return false;
   }
 
-  // A module with no package's name may be of any package that its importer needs, and that has no seal.
+  // A module with no package's name has no version to meet a bound with.
   bool has_no_unknown_version(const std::string& name) {
     if (!taken(name).cabal().name().empty() || plans_.pinned_.contains(name)) return true;
-    // It is then a file that its owner has pushed in the place of that package's module.
-    if (recorded_.contains(name) && !plans_.load(name, recorded_.at(name)).cabal().name().empty())
-      return true;
+    Pushes importers;
+    for (const ModuleRecord& importer : importers_) {
+      if (imported_by_.at(name).contains(importer.source().module())) importers.push_back(&importer);
+    }
     for (const std::string& importer : imported_by_.at(name)) {
-      if (!plans_.modules_.contains(importer) || plans_.modules_.at(importer)->version() == 0) continue;
+      if (taken_.contains(importer)) importers.push_back(&taken(importer));
+    }
+    for (const ModuleRecord* importer : importers) {
       for (const ModuleRecord* asker : plan_) {
-        for (const VersionBound& bound : asker->cabal().bounds()) {
-          if (std::ranges::count(taken(importer).cabal().needs(), bound.package()) > 0 &&
-              is_of_unknown_version(plans_.records_, bound.package()))
+        for (const VersionBound& bound : bounds_of(*asker).bounds()) {
+          if (may_be_of(bound.package(), *importer, taken(name)))
             return fail(describe_unknown_version(bound, taken(name).source()));
         }
       }
@@ -210,40 +288,64 @@ class BuildPlans::Search {
     return true;
   }
 
+  // One that is later than a package's module is a file that its owner has pushed in the place of that.
+  bool may_be_of(const std::string& package, const ModuleRecord& importer, const ModuleRecord& nameless) {
+    const ModuleRecord* meant = import_of(importer, nameless.source().module());
+    if (meant == nullptr) return false;  // The importer is being pushed: see build_depends.h.
+    if (!meant->cabal().name().empty())
+      return meant->cabal().name() == package && nameless.source().version() < meant->source().version();
+    return std::ranges::count(importer.cabal().needs(), package) > 0 &&
+           is_of_unknown_version(plans_.records_, package);
+  }
+
   // From this need of this push of the plan on.
   bool complete(size_t index, int need) {
     for (; index < plan_.size(); ++index, need = 0) {
       const ModuleRecord& asker = *plan_[index];
       for (; need < asker.cabal().needs_size(); ++need) {
-        const std::string& package = asker.cabal().needs(need);
-        const auto is_it = [&](const ModuleRecord* push) {
-          return push->cabal().name() == package && means(asker, *push);
-        };
-        if (!syntax::library_version(package).empty() || std::ranges::any_of(plan_, is_it)) continue;
-        const Pushes pushes = candidates(asker, package);
+        const Pushes pushes = candidates(asker, asker.cabal().needs(need));
         if (pushes.empty()) continue;
         return std::ranges::any_of(pushes, [&](const ModuleRecord* push) {
-          if (++tries_ > kMaxTries) return fail("the package's dependencies have too many versions to try");
-          if (!fits(*push)) return false;
+          if (++tries_ > kMaxTries || !fits(*push)) return false;
           plan_.push_back(push);
-          if (complete(index, need + 1)) return true;
+          if (may_have_its_needs(*push) && complete(index, need + 1)) return true;
           plan_.pop_back();
           return false;
         });
       }
     }
-    return std::ranges::all_of(importers_, [&](const ModuleRecord& one) { return sees_its_imports(one); });
+    return std::ranges::all_of(importers_, [&](const ModuleRecord& one) { return sees_its_imports(one); }) &&
+           std::ranges::all_of(taken_, [&](const auto& entry) {
+             const ModuleRecord* module = entry.second;
+             if (!has(plan_, *module) && recorded_.contains(entry.first))
+               module = &plans_.load(entry.first, recorded_.at(entry.first));
+             return module->cabal().name().empty() || !has(plan_, *module) || sees_its_imports(*module);
+           });
   }
 
-  // None if nothing is imported from the package, and no version that the asker allows has been pushed.
+  // It only spares the search from finding that out under every choice of the packages in between.
+  bool may_have_its_needs(const ModuleRecord& asker) {
+    return std::ranges::all_of(asker.cabal().needs(), [&](const std::string& package) {
+      const Pushes pushes = candidates(asker, package);
+      return pushes.empty() ||
+             std::ranges::any_of(pushes, [&](const ModuleRecord* push) { return fits(*push); });
+    });
+  }
+
+  // None if the plan has the package. Nor if nothing is imported from it, and no version that the asker
+  // allows has been pushed.
   Pushes candidates(const ModuleRecord& asker, const std::string& package) {
+    const auto is_it = [&](const ModuleRecord* push) {
+      return push->cabal().name() == package && means(asker, *push);
+    };
+    if (!syntax::library_version(package).empty() || std::ranges::any_of(plan_, is_it)) return {};
     Pushes pushes;
     for (const ModuleRecord* push : kept_[package]) {
       if (!has(pushes, *push) && means(asker, *push)) pushes.push_back(push);
     }
     if (!pushes.empty()) return pushes;
-    for (const ModuleRecord* seal : plans_.history(owner_of(asker), package)) {
-      if (!objection(asker, *seal)) pushes.push_back(seal);
+    for (const ModuleRecord* seal : plans_.history(package)) {
+      if (means(asker, *seal) && !objection(asker, *seal)) pushes.push_back(seal);
     }
     return pushes;
   }
@@ -260,8 +362,9 @@ class BuildPlans::Search {
     };
     const std::set<std::string> siblings = siblings_of(importer);
     for (const std::string& name : importer.source().imports()) {
-      if (!recorded_.contains(name) || plans_.pinned_.contains(name) || siblings.contains(name)) continue;
-      const std::string& package = plans_.load(name, recorded_.at(name)).cabal().name();
+      const ModuleRecord* meant = import_of(importer, name);
+      if (meant == nullptr || plans_.pinned_.contains(name) || siblings.contains(name)) continue;
+      const std::string& package = meant->cabal().name();
       if (package.empty() || std::ranges::count(cabal.needs(), package) > 0 ||
           visible_packages(importer, name, pushes_of).contains(package))
         continue;
@@ -276,6 +379,8 @@ class BuildPlans::Search {
   std::map<std::string, uint64_t> recorded_;
   std::map<std::string, std::set<std::string>> imported_by_;  // For all that the importers lead to.
   std::map<std::string, Pushes> kept_;                        // By package.
+  std::map<std::string, const ModuleRecord*> taken_;          // Those of them that are not the user's own.
+  std::map<std::pair<std::string, std::string>, std::optional<std::string>> owners_;  // By push and package.
   Pushes plan_;
   int tries_ = 0;
   std::optional<std::string> obstacle_;
@@ -291,11 +396,21 @@ const ModuleRecord& BuildPlans::load(const std::string& name, uint64_t version) 
   return loaded_.at(key);
 }
 
-const std::vector<const ModuleRecord*>& BuildPlans::history(const std::string& owner,
-                                                            const std::string& package) {
-  const auto [entry, is_new] = histories_.try_emplace(seal_of(owner, package));
+const std::vector<ModuleRecord>& BuildPlans::namesakes(const std::string& package) {
+  if (!namesakes_.contains(package)) namesakes_[package] = records_.newest_ending_with(seal_of("", package));
+  return namesakes_.at(package);
+}
+
+const ModuleRecord& BuildPlans::newest_seal(const std::string& owner, const std::string& package) {
+  const std::vector<ModuleRecord>& seals = namesakes(package);
+  const auto found = std::ranges::find(seals, owner, owner_of);
+  return found == seals.end() ? ModuleRecord::default_instance() : *found;
+}
+
+const std::vector<const ModuleRecord*>& BuildPlans::history(const std::string& package) {
+  const auto [entry, is_new] = histories_.try_emplace(package);
   if (!is_new) return entry->second;
-  for (const ModuleRecord& newest : newest_seals(records_, owner, package)) {
+  for (const ModuleRecord& newest : namesakes(package)) {
     std::set<std::string> seen;
     for (const Record& summary : records_.written_versions(newest.source().module())) {
       ModuleRecord seal = records_.load(summary);

@@ -48,14 +48,18 @@ class BuildPlans {
   class Search;
 
   const ModuleRecord& load(const std::string& name, uint64_t version);
-  // A seal for each Cabal file that the package has had, newest first.
-  const std::vector<const ModuleRecord*>& history(const std::string& owner, const std::string& package);
+  // A seal for each Cabal file that a package of that name has had, newest first.
+  const std::vector<const ModuleRecord*>& history(const std::string& package);
+  // The newest seal of each user's package of that name.
+  const std::vector<ModuleRecord>& namesakes(const std::string& package);
+  const ModuleRecord& newest_seal(const std::string& owner, const std::string& package);  // Empty if none.
 
   ModuleRecords& records_;
   const Sources modules_;
   const std::set<std::string> pinned_;
   std::map<std::pair<std::string, uint64_t>, ModuleRecord> loaded_;
   std::map<std::string, std::vector<const ModuleRecord*>> histories_;
+  std::map<std::string, std::vector<ModuleRecord>> namesakes_;
 };
 
 }  // namespace lazuli::store

@@ -99,6 +99,11 @@ void PackageRules::keep_packages_whole(const Program& program, int own_sources, 
       check_file(importer, files.at("Prelude"));
     importers[importer.package()].push_back(importer);
   }
+  for (const auto& [name, file] : files) {
+    if (file.version() == 0) continue;
+    const ModuleRecord copied = records_.load(name, file.version());
+    importers[copied.package()].push_back(copied);
+  }
   for (const auto& [push, records] : importers) {
     for (const ModuleRecord& importer : records) check_versions(importer, modules, demands);
   }
