@@ -414,6 +414,16 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [Beside one full replica, a user could fill the other two disks](bug-share-judged-by-a-full-replica.md)
 - [Memo entries that end after a restore are thrown away](bug-memo-entries-after-a-restore.md)
 - [A search that is the same in every turn is run in each, under readers that GHC does not fuse](bug-searches-under-unfused-readers.md)
+- [Arrays that are read in turn are moved for each read](bug-arrays-read-in-turn.md)
+- [A job got versions that a bound excluded](bug-bounds-of-a-job.md)
+- [A spark that failed as lost was lent again without end](bug-lost-spark-lent-again.md)
+- [A job's `Prelude.hs` replaced that of a pushed package](bug-prelude-of-a-job.md)
+- [Derived `Read` read no name that ends in `#`](bug-read-of-hashes.md)
+- [A re-export lost its package's name](bug-reexported-stranger.md)
+- [A repair that did not fit cost a job both of its snapshots](bug-repair-that-does-not-fit.md)
+- [A restored recursion did not use the disk](bug-restored-recursion.md)
+- [A map that spills to other nodes runs out of memory, once it has had parcels](bug-tables-of-deposited-bales.md)
+- [Repairs on crowded cores, with no fault](repairs-on-crowded-cores.md)
 
 ## Targets
 

@@ -4,6 +4,7 @@
 --   dropped  prints the same, and keeps no tree
 --   lookups  a map of N numbers is built in order, and PASSES thousand of them are read in no order
 --   rings    likewise, but each value is a short cyclic list
+--   log      N lists of 80 numbers are appended to a map, and after each PASSES of them an earlier one is read
 --   leak     N numbers are inserted into a map in no order
 --   brim     likewise, and then PASSES thousand of them are read
 --   pairs    sparks make N boxed arrays of SIZE numbers, and in each pass others read two at a time, element by element
@@ -56,6 +57,13 @@ main = do
     "lookups" -> do
       let table = foldl' (\m i -> M.insert i (mix 0 i) m) M.empty [0 .. n - 1]
       print (foldl' (\a i -> mix i (table M.! (a `mod` n))) 0 [1 .. 1000 * passes])
+    "log" -> do
+      let step (m, h) i =
+            let v = take 80 (iterate (mix 1) i)
+                h' = mix (h + sum v) (if i `mod` passes == 0 then head (m M.! (mix h i `mod` i)) else 0)
+                m' = M.insert i v m
+            in h' `seq` m' `seq` (m', h')
+      print (snd (foldl' step (M.singleton 0 [0], 0) [1 .. n]))
     "rings" -> do
       let ring x = let c = x : x + 1 : x + 2 : c in sum (take 3 c) `seq` c
           table = foldl' (\m i -> M.insert i (ring (mix 0 i)) m) M.empty [0 .. n - 1]

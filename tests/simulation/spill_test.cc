@@ -106,6 +106,14 @@ TEST_F(Spilling, SoDoThoseOfAJobThatHasMadeParcels) {
   EXPECT_LT(counter("spilled_bytes"), 15'000 * 20'000);
 }
 
+// The tables of the bales that other nodes keep are such a reason.
+TEST_F(Spilling, AndYetItsBalesGrowBeforeTheirTablesFillItsNode) {
+  slice_ = 5us;
+  start(16, 4 * kMiB, {"log", "18000", "12"});
+  expect_right_answer();
+  EXPECT_EQ(later_runs(), 0);
+}
+
 TEST_F(Spilling, WhatMutableStateAndSearchesHoldGoesToo) {
   for (const char* way : {"held", "listed", "beside", "search"}) {
     cluster_.reset();
