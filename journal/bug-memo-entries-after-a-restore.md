@@ -9,7 +9,7 @@ a name that some call had brought did. Each part has its own copy of the name, s
 
 **Fix.** A ticket has the table's name. So an entry under way keeps its table, and makes it again if it has gone. That seed takes 414 s.
 
-**What failed.** The first form took that field for the name, though a spill can put an entry of a bale there. Three seeds of 1,400 read a wild length. The ticket keeps the number too, for that case.
+**What failed.** The first form took that field for the name, though a spill can put an entry of a bale there. Three seeds of 1,400 read a wild length, and the restores' tester, a model, saw it fail a run (loan-1). The ticket keeps the number too, for that case.
 
 **Tests.** `Snapshots.MemoEntriesThatEndAfterARestoreAreKept`: 7.95 virtual seconds before, 6.75 after, and 6.74 with no restore. `simulation_spilled_table_names` runs one of the three seeds.
 

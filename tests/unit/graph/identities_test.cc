@@ -24,7 +24,7 @@ Value draft_of(heap::Heap& heap, std::vector<uint64_t> words) {
   return heap.make_bytes(bytes_of(words));
 }
 
-Digest key_in(Value ticket) { return {ticket.raw(0), ticket.raw(1)}; }
+Digest key_in(Value ticket) { return {ticket.raw(1), ticket.raw(2)}; }
 
 bool is_never_spoilt(Value /*thunk*/) { return false; }
 
