@@ -32,6 +32,14 @@ its owner's own if the stamps say that this was there, and otherwise any.
 | Silent: a file with the recorded text lost its package's bounds | It stands for that version |
 | Silent: a third module's pin gave halves of two pushes, or a module with no version for a bound | Both are refused |
 
+The tester of bounds, a model, then found three more (`bound-2` to `bound-4`):
+
+| How it showed | Fix |
+| --- | --- |
+| Silent: halves of two pushes, if the later half came as one file | Each module must be what its package had at the latest of them |
+| Refused: versions of unrelated packages used up the tries | A failure goes back to the last push that it is due to |
+| Refused: a file's bound was held against a namesake | The imports of the modules that it leaves out also say whose package is meant |
+
 | Option | Why not |
 | --- | --- |
 | Demand what a new push must meet: the newest push of every package | It refuses a job when a package that gives it no module moves on, though Cabal builds the same code |

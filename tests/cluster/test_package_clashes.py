@@ -423,7 +423,8 @@ def test_a_bound_does_not_hold_for_a_namesake_that_a_dependency_needs(cluster, p
     push_as("amy", "commons", Glue=1)
     push_as("cy", "commons", version="5", Tape=2)
     push_as("cy", "boxes", needs="commons >=5", Box="Tape")
-    push_as("bob", "crates", needs="commons <2, boxes", Crate="Box", Lid="Glue")
+    for file in ("", "Crate.hs"):
+        push_as("bob", "crates", file=file, needs="commons <2, boxes", Crate="Box", Lid="Glue")
     for file in ("", "Parcel.hs"):
         push_as("amy", "parcels", file=file, needs="commons <2, boxes", Parcel="Box", Label="Glue")
     push_as("cy", "commons", version="5", Tape=3)
@@ -503,3 +504,30 @@ def test_a_folder_inside_a_package_does_not_lose_its_options(cluster, program):
     cabal("default-extensions: BangPatterns")
     assert "would lose the options of the package kites" in cluster.fails(1, "push", folder)
     cluster.ok("push", "-XBangPatterns", folder)
+
+
+def test_a_pin_does_not_mix_two_pushes_if_the_later_is_of_one_file(cluster, push, package, printing, program):
+    push("scales", Left=77, Right=77)
+    cluster.ok("push", program(module_text("Cheat", "Left"), "alone/Cheat.hs"))
+    push("scales", Left=2, Right=2)
+    cluster.ok("push", package("scales", Left=2, Right=3) / "Right.hs")
+    push("shops", needs="scales", Buy="Left", Sell="Right")
+    assert cluster.ok("eval", printing("Cheat", "Buy", "Sell")) == "[2,2,3]\n"
+    assert "of two pushes of scales" in cluster.fails(1, "eval", "--pin=Cheat=1", printing("Cheat", "Buy", "Sell"))
+
+
+def test_a_plan_is_found_past_the_versions_of_unrelated_packages(cluster, push, printing):
+    def push_chain(version, bound):
+        push("rocks", version=version, Rock=0)
+        push("sands", version=version, needs=f"rocks {bound}", Sand=0)
+        push("dunes", version=version, needs=f"sands {bound}", Dune=0)
+    shells = [f"shell{i}x" for i in range(5)]
+    push_chain("1", "<2")
+    push("waves", Wave=1)
+    push("coasts", needs=f"dunes, {', '.join(shells)}, waves, rocks <2", Coast="Wave")
+    for version in "1234":
+        for shell in shells:
+            push(shell, version=version, **{shell.title(): 0})
+    push_chain("2", ">=2")
+    push("waves", Wave=2)
+    assert cluster.ok("eval", printing("Coast")) == "[2]\n"

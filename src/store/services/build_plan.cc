@@ -74,8 +74,10 @@ class BuildPlans::Search {
         return obstacle_;
       }
     }
-    if (std::ranges::all_of(changed, [&](const std::string& name) { return has_no_unknown_version(name); }) &&
-        complete(0, 0))
+    Culprits culprits;
+    if (is_of_one_time() &&
+        std::ranges::all_of(changed, [&](const std::string& name) { return has_no_unknown_version(name); }) &&
+        complete(0, 0, culprits))
       return std::nullopt;
     if (tries_ > kMaxTries) return "the dependencies have too many versions to try them all";
     return obstacle_;
@@ -83,6 +85,7 @@ class BuildPlans::Search {
 
  private:
   using Pushes = std::vector<const ModuleRecord*>;
+  using Culprits = std::set<size_t>;  // The places in the plan of the pushes that a failure is due to.
 
   [[nodiscard]] const ModuleRecord& taken(const std::string& name) const { return *taken_.at(name); }
 
@@ -155,7 +158,7 @@ class BuildPlans::Search {
 
   bool require(const ModuleRecord& push) {
     if (push.cabal().name().empty() || has(plan_, push)) return true;
-    if (!fits(push)) return false;
+    if (Culprits culprits; !fits(push, culprits)) return false;
     plan_.push_back(&push);
     return true;
   }
@@ -179,7 +182,7 @@ class BuildPlans::Search {
     return entry->second;
   }
 
-  // Of all its modules, when it was pushed. A push has no hash while it is being made.
+  // Of all its package's modules, when it was pushed. A push has no hash while it is being made.
   Pushes direct_imports(const ModuleRecord& push) {
     Pushes imports;
     for (const ModuleRecord& importer : importers_) {
@@ -187,8 +190,12 @@ class BuildPlans::Search {
         if (push.package().empty() && taken_.contains(name)) imports.push_back(&taken(name));
       }
     }
-    for (const std::string& sibling : push.package_modules()) {
-      const ModuleRecord& importer = plans_.load(sibling, push.source().version());
+    for (const std::string& sibling : siblings_of(push)) {
+      const std::optional<uint64_t> version =
+          last_version_in(plans_.records_, owner_of(push), push.cabal().name(), sibling,
+                          push.package().empty() ? UINT64_MAX : push.source().version());
+      if (!version) continue;
+      const ModuleRecord& importer = plans_.load(sibling, *version);
       for (const std::string& name : importer.source().imports()) {
         if (const ModuleRecord* import = import_of(importer, name)) imports.push_back(import);
       }
@@ -246,19 +253,47 @@ class BuildPlans::Search {
       return module.source().version() == version || is_later_file ||
              !is_of_package(module, owner_of(push), push.cabal().name()) ||
              module.source().text() == plans_.load(name, version).source().text() || is_pinned(push) ||
-             is_pinned(module) ||
-             fail(fmt::format("the package {} would get {} and {}, of two pushes of {}",
-                              importers_.front().cabal().name(), describe(push.source()),
-                              describe(module.source()), push.cabal().name()));
+             is_pinned(module) || fail(describe_mixture(push, module));
     });
   }
 
-  bool fits(const ModuleRecord& push) {
-    return has_its_modules(push) && std::ranges::all_of(plan_, [&](const ModuleRecord* other) {
-             std::optional<std::string> found = objection(*other, push);
-             if (!found) found = objection(push, *other);
-             return !found || fail(*found);
-           });
+  // The same, for pushes of one file: each module must be what its package had at the latest of them.
+  bool is_of_one_time() {
+    std::map<std::string, const ModuleRecord*> latest;
+    for (const auto& [name, module] : taken_) {
+      if (module->cabal().name().empty() || is_pinned(*module)) continue;
+      const ModuleRecord*& entry = latest[seal_of(owner_of(*module), module->cabal().name())];
+      if (entry == nullptr || entry->source().version() < module->source().version()) entry = module;
+    }
+    for (const auto& [name, module] : taken_) {
+      const std::string& package = module->cabal().name();
+      if (package.empty() || is_pinned(*module)) continue;
+      const ModuleRecord& last = *latest.at(seal_of(owner_of(*module), package));
+      if (last.source().version() == module->source().version()) continue;
+      const std::optional<uint64_t> then =
+          last_version_in(plans_.records_, owner_of(last), package, name, last.source().version());
+      if (then && plans_.load(name, *then).source().text() != module->source().text())
+        return fail(describe_mixture(*module, last));
+    }
+    return true;
+  }
+
+  [[nodiscard]] std::string describe_mixture(const ModuleRecord& one, const ModuleRecord& other) const {
+    return fmt::format("the package {} would get {} and {}, of two pushes of {}",
+                       importers_.front().cabal().name(), describe(one.source()), describe(other.source()),
+                       one.cabal().name());
+  }
+
+  bool fits(const ModuleRecord& push, Culprits& culprits) {
+    if (!has_its_modules(push)) return false;
+    for (size_t i = 0; i < plan_.size(); ++i) {
+      std::optional<std::string> found = objection(*plan_[i], push);
+      if (!found) found = objection(push, *plan_[i]);
+      if (!found) continue;
+      culprits.insert(i);
+      return fail(*found);
+    }
+    return true;
   }
 
   // Only the first obstacle is reported.
@@ -299,21 +334,32 @@ class BuildPlans::Search {
   }
 
   // From this need of this push of the plan on.
-  bool complete(size_t index, int need) {
+  bool complete(size_t index, int need, Culprits& culprits) {
     for (; index < plan_.size(); ++index, need = 0) {
       const ModuleRecord& asker = *plan_[index];
       for (; need < asker.cabal().needs_size(); ++need) {
         const Pushes pushes = candidates(asker, asker.cabal().needs(need));
         if (pushes.empty()) continue;
-        return std::ranges::any_of(pushes, [&](const ModuleRecord* push) {
-          if (++tries_ > kMaxTries || !fits(*push)) return false;
+        Culprits all{index};
+        for (const ModuleRecord* push : pushes) {
+          if (++tries_ > kMaxTries) return false;
+          if (!fits(*push, all)) continue;
           plan_.push_back(push);
-          if (may_have_its_needs(*push) && complete(index, need + 1)) return true;
+          Culprits later;
+          if (may_have_its_needs(later) && complete(index, need + 1, later)) return true;
           plan_.pop_back();
-          return false;
-        });
+          // No other push of this package would help.
+          if (later.erase(plan_.size()) == 0) {
+            culprits = std::move(later);
+            return false;
+          }
+          all.merge(later);
+        }
+        culprits = std::move(all);
+        return false;
       }
     }
+    for (size_t i = 0; i < plan_.size(); ++i) culprits.insert(i);
     return std::ranges::all_of(importers_, [&](const ModuleRecord& one) { return sees_its_imports(one); }) &&
            std::ranges::all_of(taken_, [&](const auto& entry) {
              const ModuleRecord* module = entry.second;
@@ -323,13 +369,19 @@ class BuildPlans::Search {
            });
   }
 
-  // It only spares the search from finding that out under every choice of the packages in between.
-  bool may_have_its_needs(const ModuleRecord& asker) {
-    return std::ranges::all_of(asker.cabal().needs(), [&](const std::string& package) {
+  // For the plan's last push. It only spares the search from finding that out later.
+  bool may_have_its_needs(Culprits& culprits) {
+    const ModuleRecord& asker = *plan_.back();
+    for (const std::string& package : asker.cabal().needs()) {
       const Pushes pushes = candidates(asker, package);
-      return pushes.empty() ||
-             std::ranges::any_of(pushes, [&](const ModuleRecord* push) { return fits(*push); });
-    });
+      Culprits all{plan_.size() - 1};
+      if (pushes.empty() ||
+          std::ranges::any_of(pushes, [&](const ModuleRecord* push) { return fits(*push, all); }))
+        continue;
+      culprits = std::move(all);
+      return false;
+    }
+    return true;
   }
 
   // None if the plan has the package. Nor if nothing is imported from it, and no version that the asker

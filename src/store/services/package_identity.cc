@@ -11,8 +11,10 @@ std::string package_name(const ModuleRecord& module) {
 }
 
 std::optional<uint64_t> last_version_in(ModuleRecords& records, const std::string& owner,
-                                        const std::string& package, const std::string& module) {
+                                        const std::string& package, const std::string& module,
+                                        uint64_t at_most) {
   for (const Record& summary : records.written_versions(module)) {
+    if (summary.rank() > at_most) continue;
     if (records.last_of_package(summary) && is_of_package(records.load(summary), owner, package))
       return summary.rank();
   }

@@ -5,6 +5,7 @@
 // say whether it had. They give the name only as a part of a hidden module's.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <set>
 #include <string>
@@ -24,7 +25,8 @@ inline bool is_of_package(const ModuleRecord& module, const std::string& owner, 
 }
 // The module's newest version among those that the package pushed.
 std::optional<uint64_t> last_version_in(ModuleRecords& records, const std::string& owner,
-                                        const std::string& package, const std::string& module);
+                                        const std::string& package, const std::string& module,
+                                        uint64_t at_most = UINT64_MAX);
 
 // All that its package had then, exposed or hidden. None for a module of no package.
 std::set<std::string> siblings_of(const ModuleRecord& module);
