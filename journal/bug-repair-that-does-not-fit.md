@@ -3,7 +3,7 @@
 No case. The workers' fixer, a model, found it by reading, and later showed it in the simulator.
 
 **How it showed.** A node died with the small result of a spark that had needed a large array. By then the root had a large array of its own. It took further snapshots, began the repair and ran out of memory.
-So did three runs from those snapshots, and the job started from `main`.
+So did three runs from those snapshots, and the job started from `main`. On real processes, with two nodes of 128 MiB, that happened in two runs of two, and in neither after the fix.
 
 **Cause.** A snapshot that lacked a value counted as sound if the root had a recipe for it. Two of those replaced the last one that had the value itself.
 
