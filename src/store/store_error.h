@@ -13,6 +13,10 @@ inline constexpr std::string_view kLossMessage =
     "missing jobs again, and repeat recent pushes, deletions and changes of users. Then end this warning "
     "with `lazuli cluster accept-loss`";
 
+// A job whose error has one of these runs again once a repeat has brought back what it lacked.
+inline constexpr std::string_view kLostInputMessage = "the store no longer has the job's input";
+inline constexpr std::string_view kLostProgramMessage = "the job's program is no longer in the store";
+
 class StoreError : public Error {
  public:
   // The numbers are part of the wire format.

@@ -1,6 +1,7 @@
 // What the loop does for a run: its messages, its timers and its upkeep.
 #include <algorithm>
 
+#include "store/store_error.h"
 #include "worker/evaluation.h"
 
 namespace lazuli::worker {
@@ -161,7 +162,7 @@ Time Evaluation::due() const {
 void Evaluation::attend(Time& now) {
   if (const uint8_t news = news_.fetch_and(kOutput) & ~kOutput; news != 0) follow_evaluators(news, now);
   if (input_.exchange()) scheduler_.tasks().wake_readers_of_input();
-  if (input_.is_gone()) end({Ending::Kind::kClusterError, "the store no longer has the job's input"});
+  if (input_.is_gone()) end({Ending::Kind::kClusterError, std::string(store::kLostInputMessage)});
   if (now >= bundles_.due() || (bundles_.has_results() && scheduler_.next_work(now) > now))
     perform(Activity::kCommunicating, now, [&] { bundles_.answer(now_); });
   if (stealing_.has_waiters()) perform(Activity::kCommunicating, now, [&] { stealing_.serve_waiters(now_); });

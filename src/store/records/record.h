@@ -54,7 +54,8 @@ inline Hash folder_of(std::string_view key) { return Hash::from_bytes(key.substr
 // Note [Taking back]
 // After a restore, or the loss of two disks, a saved result may lack chunks. Programs are pure, so the job
 // can make them again. Its outcome is then replaced by one of kind NONE, which means that it has not ended.
-// That begins a new round, all of whose outcomes outrank those of the last.
+// That begins a new round, all of whose outcomes outrank those of the last. So is a failure for want of an
+// input, once a repeat has brought that back.
 inline constexpr uint64_t kRanksInRound = 8;
 // These take an outcome's record, which may be a summary.
 inline Outcome::Kind outcome_kind(const Record& outcome) {

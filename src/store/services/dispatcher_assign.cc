@@ -18,7 +18,7 @@ constexpr double kLeastUnsavedPart = 0.02;
 
 std::string restart_cause(const Lease& lease, const Attempt& report) {
   if (!report.progress().loss().empty()) return report.progress().loss();
-  if (lease.lost_result()) return "the store had lost a part of its result";
+  if (lease.lost_result()) return "the store had lost a part of its result or input";
   if (lease.is_over()) return "it had too little memory";
   return fmt::format("{}, which ran its main, {}", lease.node_name(),
                      report.is_abandoned() ? "gave it back" : "was lost");

@@ -53,7 +53,7 @@ Task<std::string> read_program(Quorum& quorum, const JobRecord& job) {
   if (!job.program().empty()) co_return job.program();
   std::optional<Record> stored =
       co_await quorum.fetch(key_of(Kind::kProgram, Hash::from_bytes(job.input().folder())));
-  if (!stored) reject("the job's program is no longer in the store");
+  if (!stored) reject("{}", kLostProgramMessage);
   co_return std::move(*stored->mutable_value());
 }
 

@@ -47,10 +47,20 @@ Task<Mended> mend_chunks(Quorum& quorum, const Manifest& manifest, Hash folder, 
   co_return keys.empty() ? Mended::kWhole : Mended::kPartly;
 }
 
+bool has_failed_for_lost_parts(const JobView& seen) {
+  return seen.outcome && seen.outcome->kind() == Outcome::CLUSTER_FAILURE &&
+         (seen.outcome->error().find(kLostInputMessage) != std::string::npos ||
+          seen.outcome->error().find(kLostProgramMessage) != std::string::npos);
+}
+
 Task<bool> take_back_lost_result(Quorum& quorum, Hash id, const JobView& seen) {
+  if (!co_await has_lost_chunks(quorum, seen.outcome.value().result())) co_return false;
+  co_return co_await take_back(quorum, id, seen);
+}
+
+Task<bool> take_back(Quorum& quorum, Hash id, const JobView& seen) {
   const JobRecord& job = seen.job.value();
   const Outcome& outcome = seen.outcome.value();
-  if (!co_await has_lost_chunks(quorum, outcome.result())) co_return false;
   if (co_await has_lost_chunks(quorum, job.input())) co_return false;
   if (job.program().empty()) {
     if (!co_await quorum.fetch(key_of(Kind::kProgram, Hash::from_bytes(job.input().folder()))))
@@ -79,7 +89,7 @@ Task<bool> take_back_lost_result(Quorum& quorum, Hash id, const JobView& seen) {
     co_await quorum.write(lease_record(id, lease));
   }
   co_await quorum.write(outcome_record(id, round_of(*seen.view.find(Kind::kOutcome, id)) + 1, {}));
-  spdlog::warn("job {} has lost a part of its result, and runs again", id.hex());
+  spdlog::warn("job {} had lost a part of its result or input, and runs again", id.hex());
   co_return true;
 }
 

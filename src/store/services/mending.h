@@ -20,8 +20,13 @@ Task<Mended> mend_chunks(Quorum& quorum, const Manifest& manifest, Hash folder, 
 // Whether one is certainly on no replica. It writes nothing, so it works on full disks. Throws StoreError.
 Task<bool> has_lost_chunks(Quorum& quorum, const Manifest& manifest);
 
-// Puts a saved job back in the queue, if its result has lost a chunk and it has all that it needs to run: see
-// Note [Taking back]. Returns whether it did. Throws StoreError.
+// Whether the job failed only because the store lacked its input, program or data.
+bool has_failed_for_lost_parts(const JobView& seen);
+
+// Puts a job that has ended back in the queue, if it has all that it needs to run: see Note [Taking back].
+// Returns whether it did. Throws StoreError.
+Task<bool> take_back(Quorum& quorum, Hash id, const JobView& seen);
+// Likewise for a saved one, if its result has lost a chunk.
 Task<bool> take_back_lost_result(Quorum& quorum, Hash id, const JobView& seen);
 
 // Has the client send its request again.

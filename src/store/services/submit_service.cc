@@ -97,12 +97,13 @@ Task<Mended> SubmitService::mend(const Commit& request, Hash upload, const JobVi
       mended = Mended::kLost;
     }
   }
+  const Hash id = job_id(job.user(), request);
+  if (mended == Mended::kWhole && has_failed_for_lost_parts(seen)) co_await take_back(quorum_, id, seen);
   if (mended == Mended::kPartly || !is_saved(seen)) co_return mended;
   const Manifest& result = seen.outcome.value().result();
   if (result.chunks().empty()) co_return Mended::kWhole;
   mended = co_await mend_chunks(quorum_, result, Hash::from_bytes(result.folder()), upload);
   if (mended != Mended::kLost) co_return mended;
-  const Hash id = job_id(job.user(), request);
   co_return co_await take_back_lost_result(quorum_, id, seen) ? Mended::kWhole : Mended::kLost;
 }
 

@@ -20,6 +20,21 @@ TEST(LostResults, OneThatWasSavedWhileTheBackupsRanIsMadeAgain) {
   }
 }
 
+TEST(LostResults, AJobThatFailedForWantOfItsInputOrProgramRunsOnceARepeatHasBroughtThat) {
+  for (const Kind kind : {Kind::kChunk, Kind::kProgram}) {
+    DataWorld world(1, 0);
+    const Toy toy{
+        .text = "input" + std::string(kMaxTailBytes, ' '), .input = toy_bytes("in", kChunkBytes), .key = "k"};
+    const Hash job = world.submit(toy);
+    world.lose_all(kind);
+    world.start_node(0);
+    ASSERT_EQ(world.wait(job).state(), FAILED);
+    EXPECT_EQ(world.submit(toy), job);
+    ASSERT_EQ(world.wait(job).state(), SAVED);
+    EXPECT_TRUE(world.result(job) == toy.output());
+  }
+}
+
 TEST(LostResults, TheNewRunHasTheWholeTimeLimit) {
   DataWorld world(1, 1);
   const Hash job = world.submit({.output_bytes = kChunkBytes, .run_ms = 20'000, .limit_seconds = 25});

@@ -226,7 +226,7 @@ class ToyNode : public net::Process, NodeLink::Listener {
     const auto found = runs_.find(job);
     if (found == runs_.end() || found->second.order.attempt() != attempt) return nullptr;
     if (has_data) return &found->second;
-    link_.fail(job, Blame::kCluster, "its data is gone", {});
+    link_.fail(job, Blame::kCluster, std::string(kLostInputMessage), {});
     runs_.erase(found);
     return nullptr;
   }
