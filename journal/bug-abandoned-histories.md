@@ -1,13 +1,13 @@
 # A backup of an abandoned history overwrote acknowledged data
 
-Cases: audit-1 and history-3; audit-2, which is partly open; and history-1 and history-2, which a first attempt caused. Found by the store's testers, models.
+Cases: audit-1 and history-3; mark-1 and mark-2, which the fix caused; audit-2, which is partly open; and history-1 and history-2, which a first attempt caused. Found by the store's testers, models.
 
 **How it showed.** All three replicas are restored, and give out numbers and ids again. One is then restored from a later backup: versions changed their bytes, and a saved job "has been deleted". A node's tombstone did the same to a later job with its `--id` (audit-2).
 
 **Cause.** Nothing marked the fork.
 
 **Fix, for replicas** (`src/store/records/lineage.h`). Each start of several replicas at once stores a mark, which is confirmed once all three have synced it. Marks are ordinary records, so a folder's marks are its ancestors.
-A folder that lacks a confirmed mark is proved to be an old copy. It is set aside only if both peers hold that mark, agree about its own latest, and both lack some record of its. In every other case it merges, as before, so three replicas that are up never wait for each other.
+A folder is set aside only if both peers attest a later mark than its own, and both lack some record of its. A replica attests a mark that it helped to confirm, or with which it has merged from both peers. In every other case it merges, as before, so three replicas that are up never wait for each other.
 
 **Fix, for nodes.** A node's offer names its job's witnesses, and is dropped if the job that has the id has others. That covers its copy of an outcome too. A tombstone that was slow to land could still take a job that was acknowledged after that check. So the replica now announces it first, as for `delete`, and looks for the job again. A submission with `--id` looks for the announcement before and after it makes its job, which costs two more reads.
 
@@ -18,6 +18,7 @@ A folder that lacks a confirmed mark is proved to be an old copy. It is set asid
 | history-1 | Generations count starts, so the abandoned history could be the higher. A replica that was merely behind joined it, and the sound third one then set its own folder aside | Marks are ordered by the middle one of three clocks, and only the earlier side is judged |
 | history-2 | The manual's restore of all three never served, if the cluster had restarted between their backups | Two that lack the third's mark merge with it |
 | history-3 | A folder with no name fitted any history | One with no mark is the earliest |
+| mark-1, of the present fix | It was enough that both peers held the mark. While a history had none, a replica that was behind copied the backup's, and the sound third one was set aside | A mark that was only copied is not attested |
 
 | Not taken | Why |
 | --- | --- |
@@ -27,10 +28,12 @@ A folder that lacks a confirmed mark is proved to be an old copy. It is set asid
 
 **Still open.**
 
-- Two replicas that are given such backups at once mix both histories. That is two losses at once. To the third they are what history-2's two earlier backups are, which must merge (`Histories.NorDoTwoAtOnce`).
+- Two replicas that are given such backups at once mix both histories. That is two losses at once. To the third they are what history-2's two earlier backups are, which must merge (`Histories.TwoAbandoned*`). If the third has no later mark than theirs, it is set aside.
 - No mark is confirmed while a replica has been away, or has had under 8 MiB free, ever since the restore. Nor is one in a cluster that began on three empty folders and has only run jobs without `--id`, whose keys are all random.
   With two clocks set back past the abandoned history's last restart, that one seems the later.
-  All of these mix as before. If a sound replica is away meanwhile, it is then the one that is set aside.
+  All of these mix as before (`Histories.ABackupChangesNothingThough*`). That a mark is due is only in memory, so it is also forgotten if all three restart one at a time meanwhile.
+- A node that calls off its deletion leaves the announcement, so repeats of the later job's `--id` are refused, though its result is there (mark-2; the last check of `Witnesses.NorOneThatIsSubmitted*`). It takes a race of about 2 ms.
+  To withdraw the announcement is unsafe: another node that keeps the same deletion may have missed the job, and have its tombstone on the way. Each would need an announcement of its own.
 - A node repeats a deletion that it kept, though the restore was meant to undo it (`Witnesses.ARestoreUndoes*`). No rule can mend that. Let C stop just after the backups, and A and B then delete a job. Restoring all three, and putting back only A and B, leave the same three folders and the same node.
   The first must undo the deletion, and the second must not. Only the operator knows which, and says so by removing `witness/` (`Witnesses.ItDoesIf*`). The backup still has the job.
 

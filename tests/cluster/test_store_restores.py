@@ -114,7 +114,7 @@ def test_a_backup_of_an_abandoned_history_is_set_aside(replicas, tmp_path):
     restore("monday.db", *ALL)
     replicas.node()
     job = save()
-    wait_for(lambda: marks(replicas.file(1)) - marks(tmp_path / "tuesday.db"), "the restore to be marked")
+    wait_for(lambda: marks(replicas.file(1)) & marks(replicas.file(2)) - marks(tmp_path / "tuesday.db"), "a mark")
     restore("tuesday.db", 0)
     assert replicas.ok("result", job) == "k\n"
     assert sql(replicas.data(0) / "damaged-store.db", "SELECT 1 FROM records WHERE key = ?", b"D" + bytes.fromhex(job))

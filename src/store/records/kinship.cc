@@ -104,6 +104,7 @@ Task<Kinship::Verdict> Kinship::judge() {
 Reply Kinship::answer(const Records& summaries) const {
   const Catalog& held = ledger_.contents();
   Reply reply;
+  reply.set_mark(ledger_.note().attested_mark());
   reply.set_is_established(ledger_.state() != Ledger::State::kUnnamed &&
                            !held.scan(prefix_of(Kind::kJob), {}, 1).empty());
   for (const Record& summary : summaries.records()) {

@@ -89,6 +89,10 @@ Future<Disk::Result> Ledger::set_note(DiskNote note) {
   return write_note();
 }
 
+void Ledger::attest(const std::string& mark) {
+  if (is_later_mark(mark, note_.attested_mark())) note_.set_attested_mark(mark);
+}
+
 Future<Disk::Result> Ledger::write_note() {
   return write([newest = catalog_.newest()](Table& table) {
     if (has_gone_back(table, newest)) throw Error("{}", kGoneBack);
@@ -288,6 +292,7 @@ Reply Ledger::log_after(const Cursor& cursor) {
 
   Reply page;
   *page.mutable_note() = note_;
+  page.mutable_note()->clear_attested_mark();
   for (Record& summary : catalog_.log(from, kLogPageRecords)) *page.add_records() = std::move(summary);
   page.set_more(page.records_size() == kLogPageRecords);
   page.mutable_reached()->set_life(life_);

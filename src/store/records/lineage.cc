@@ -14,24 +14,18 @@ constexpr size_t kPageRecords = 4096;
 constexpr uint64_t kConfirmedRank = 1;
 constexpr std::string_view kDoubtMessage = "a replica's folder is an old copy, and has not been judged yet";
 
-std::optional<Record> latest_mark(Ledger& ledger) {
+// Confirmed or not.
+std::string latest_mark(Ledger& ledger) {
   const std::vector<Record> first = ledger.scan(prefix_of(Kind::kMark), {}, 1);
-  return first.empty() ? std::nullopt : std::optional(first.front());
-}
-
-// It is held, whether confirmed or not, wherever this is no news.
-Record least_summary(const std::string& mark) {
-  Record summary;
-  summary.set_key(mark);
-  return summary;
+  return first.empty() ? std::string() : first.front().key();
 }
 
 }  // namespace
 
 Record next_mark(Ledger& ledger, uint64_t unix_ms, uint64_t random) {
   uint64_t order = ~unix_ms;
-  if (const std::optional<Record> latest = latest_mark(ledger))
-    order = std::min(order, be64toh(folder_of(latest->key()).prefix()) - 1);
+  if (const std::string latest = latest_mark(ledger); !latest.empty())
+    order = std::min(order, be64toh(folder_of(latest).prefix()) - 1);
   const std::array<uint64_t, 4> words = {htobe64(order), random};
   return make_record(key_of(Kind::kMark, std::bit_cast<Hash>(words)), 0, {});
 }
@@ -49,9 +43,7 @@ std::string Lineage::latest_confirmed() {
 
 bool Lineage::is_in_doubt(const std::string& mark) {
   if (trial_.life != ledger_.life()) trial_ = {.life = ledger_.life()};
-  if (mark.empty() || trial_.passed.contains(mark)) return false;
-  const std::optional<Record> own = latest_mark(ledger_);
-  return !own || mark < own->key();
+  return !trial_.passed.contains(mark) && is_later_mark(mark, latest_mark(ledger_));
 }
 
 void Lineage::require_judged(const std::string& mark) {
@@ -60,7 +52,7 @@ void Lineage::require_judged(const std::string& mark) {
 
 Task<> Lineage::judge(size_t replica, std::string mark) {
   if (!is_in_doubt(mark)) co_return;
-  if (!co_await is_abandoned(replica, mark)) {
+  if (!co_await is_abandoned(replica)) {
     trial_.passed.insert(std::move(mark));
     co_return;
   }
@@ -71,28 +63,30 @@ Task<> Lineage::judge(size_t replica, std::string mark) {
   unavailable("{}", kDoubtMessage);
 }
 
-// It returns only in the life that it was called in.
-Task<Lineage::Summaries> Lineage::lacked_by(size_t replica, Summaries summaries) {
+// This and the next two return only in the life that they were called in.
+Task<Reply> Lineage::recognise(size_t replica, std::span<const Record> summaries) {
   const uint64_t life = ledger_.life();
+  Request request;
+  request.mutable_recognise()->mutable_records()->Assign(summaries.begin(), summaries.end());
+  Reply reply = co_await vetting_.call(replica, request, kCallTimeout);
+  if (!vetting_.hear(replica, reply) || failed(reply) || life != ledger_.life())
+    unavailable("{}", kDoubtMessage);
+  co_return reply;
+}
+
+Task<Lineage::Summaries> Lineage::lacked_by(size_t replica, Summaries summaries) {
   Summaries lacked;
   for (std::span rest(summaries); !rest.empty();) {
     const std::span page = rest.first(std::min(rest.size(), kPageRecords));
     rest = rest.subspan(page.size());
-    Request request;
-    request.mutable_recognise()->mutable_records()->Assign(page.begin(), page.end());
-    const Reply reply = co_await vetting_.call(replica, request, kCallTimeout);
-    if (!vetting_.hear(replica, reply) || failed(reply) || life != ledger_.life())
-      unavailable("{}", kDoubtMessage);
+    const Reply reply = co_await recognise(replica, page);
     lacked.insert(lacked.end(), reply.records().begin(), reply.records().end());
   }
   co_return lacked;
 }
 
-// Likewise.
-Task<bool> Lineage::is_abandoned(size_t replica, std::string mark) {
+Task<bool> Lineage::is_abandoned(size_t replica) {
   if (ledger_.note().is_vouched_for()) co_return false;
-  Summaries marks = {least_summary(mark)};
-  if (const std::optional<Record> own = latest_mark(ledger_)) marks.push_back(least_summary(own->key()));
   if (!trial_.news.at(replica)) {
     // The rest has come from the peers, or changes no answer.
     std::erase_if(trial_.news.at(replica).emplace(ledger_.scan("")), [this](const Record& summary) {
@@ -106,11 +100,12 @@ Task<bool> Lineage::is_abandoned(size_t replica, std::string mark) {
   if (!std::exchange(trial_.has_warned, true))
     spdlog::info("the database is an old copy with records that a peer lacks, so it waits for both peers");
 
-  const size_t third = peers_.third(replica);
-  const Summaries lacked_by_third = co_await lacked_by(third, marks);
-  const Summaries lacked_by_peer = co_await lacked_by(replica, marks);
-  if (!std::ranges::equal(lacked_by_third, lacked_by_peer, {}, &Record::key, &Record::key)) co_return false;
-  news = co_await lacked_by(third, std::move(news));
+  for (const size_t peer : peers_.others()) {
+    const Reply reply = co_await recognise(peer, {});
+    if (!is_later_mark(reply.mark(), latest_mark(ledger_))) co_return false;
+  }
+  // Both again, since the first may have lacked them before it attested.
+  for (const size_t peer : peers_.others()) news = co_await lacked_by(peer, std::move(news));
   co_return !news.empty() && trial_.passed.empty();
 }
 

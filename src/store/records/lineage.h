@@ -9,18 +9,21 @@
 //                  all three have synced it
 //     proposed -------------------------------> confirmed
 //
-// So a folder that has lost nothing holds every confirmed mark. Both sides of a merge tell their latest. A
-// folder whose marks are all earlier is an old copy, and neither gives nor takes until it has been judged:
+// Both sides of a merge tell their latest confirmed mark. A folder whose marks are all earlier neither gives
+// nor takes until it has been judged:
 //
-//     the operator has vouched for it (kinship.h)                it merges
-//     it has nothing that this peer lacks                        it merges
-//     the third replica does not answer                          it waits
-//     the third lacks that mark too, or they differ on its own   it merges, since two have gone back
-//     it has nothing that both peers lack                        it merges
-//     otherwise                                                  it is set aside, and begins empty
+//     the operator has vouched for it (kinship.h)     it merges
+//     it has nothing that this peer lacks             it merges
+//     the third replica does not answer               it waits
+//     a peer attests no later mark                    it merges
+//     it has nothing that both peers lack             it merges
+//     otherwise                                       it is set aside, and begins empty
 //
-// To set it aside is to lose a disk that was already old. Only the earlier side ever waits, and only for the
-// third replica. The time decides only between two histories that have each left marks since they parted.
+// To hold a mark proves nothing, since it may have been copied from the one old disk. A replica *attests* one
+// in its note if it took part in confirming it, or has since merged from both peers. So a folder that both
+// attest against is not the one that they met in its place, and to set it aside loses a disk that was already
+// old. Only the earlier side ever waits, and only for the third replica. The time decides only between two
+// histories that have each left marks since they parted.
 #pragma once
 
 #include <set>
@@ -49,8 +52,9 @@ class Lineage {
   using Summaries = std::vector<Record>;
 
   bool is_in_doubt(const std::string& mark);
+  Task<Reply> recognise(size_t replica, std::span<const Record> summaries);
   Task<Summaries> lacked_by(size_t replica, Summaries summaries);
-  Task<bool> is_abandoned(size_t replica, std::string mark);
+  Task<bool> is_abandoned(size_t replica);
 
   const Peers& peers_;
   Vetting& vetting_;

@@ -137,6 +137,9 @@ void Merger::note_pull(size_t replica, bool complete) {
 
   if (is_whole()) {
     debts_.clear();
+    const auto [first, second] = peers_.others();
+    if (sources_.at(first).whole_mark == sources_.at(second).whole_mark)
+      ledger_.attest(sources_.at(first).whole_mark);
     ledger_.on_merged();
     loss_alarm_.on_merged();
   }
@@ -220,6 +223,7 @@ Task<> Merger::pull(size_t replica, bool& is_complete) {
                  rpc_.executor().now() > detour->began + kDetourLife)) {
     detour.reset();
   }
+  const std::string mark = lineage_.latest_confirmed();
   while (true) {
     const Reply page = co_await ask_for_page(replica, detour ? detour->cursor : source.cursor);
     if (life != ledger_.life()) co_return;
@@ -238,6 +242,7 @@ Task<> Merger::pull(size_t replica, bool& is_complete) {
     *(detour ? detour->cursor : source.cursor).mutable_merged() = page.reached();
     if (page.more()) continue;
     if (page.standing().has_heard_nodes()) source.told_life = life;
+    if (!detour) source.whole_mark = mark;
     is_complete = true;
     co_return;
   }

@@ -122,6 +122,7 @@ class Merger {
     uint64_t read_life = 0;
     uint64_t whole_life = 0;
     uint64_t told_life = 0;  // Likewise, reached the end of one who had heard the nodes.
+    std::string whole_mark;  // The latest that this replica held before a pull which left out nothing.
     Cursor cursor;
     uint64_t cursor_life = 0;  // This replica's.
     std::optional<Detour> detour;

@@ -74,6 +74,7 @@ DiskNote note_on_opening(const std::string& stored, Opened opened, const DiskNot
   if (held.past() != DiskNote::REFILLING) note.set_past(found.past());
   note.set_birth(found.birth());
   note.set_era(found.era());
+  note.set_attested_mark(found.attested_mark());
   note.set_is_vouched_for(found.is_vouched_for());
   if (found.has_usual()) *note.mutable_usual() = found.usual();
   note.set_usual_ms_ago(found.usual_ms_ago());

@@ -63,6 +63,11 @@ inline Outcome::Kind outcome_kind(const Record& outcome) {
 }
 inline uint64_t round_of(const Record& outcome) { return outcome.rank() / kRanksInRound; }
 
+// Each is a mark's key, or empty for none.
+inline bool is_later_mark(const std::string& mark, const std::string& other) {
+  return !mark.empty() && (other.empty() || mark < other);
+}
+
 // How much of a disk is free: see kReserveBytes.
 enum class Room : uint8_t { kLast, kReserve, kPlenty };
 

@@ -20,6 +20,7 @@ void Marking::on_stored(const Record& record) const {
 Task<Reply> Marking::take(Record mark) {
   if (!mark.key().empty()) {
     if (!is_key(mark.key()) || kind_of(mark.key()) != Kind::kMark) refuse("a record is malformed");
+    if (mark.rank() == confirmed(mark).rank()) ledger_.attest(mark.key());
     std::vector<Record> records(1, mark);
     co_await ledger_.store(std::move(records));
   }

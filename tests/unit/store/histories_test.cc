@@ -96,7 +96,54 @@ TEST_F(Histories, NorDoesOneThatHasNoNote) {
   expect_whole(acknowledged);
 }
 
-TEST_F(Histories, NorDoTwoAtOnce) {
+// A disk was full at the restore. The replica that is behind takes the backup's mark, cut off or restarted.
+TEST_F(Histories, OneThatHasNoMarkYetLosesNothingToABackupAndAReplicaWhichIsBehind) {
+  world.put("first", "monday");
+  const Backups monday = back_up();
+  world.restart_all();
+  const Backups tuesday = back_up();
+  for (const bool restarts : {true, false}) {
+    world.store.disk(1).room = SimDisk::Room::kFull;
+    restore(monday);
+    world.network.cut(world.store.addresses()[1], world.store.addresses()[0]);
+    world.network.cut(world.store.addresses()[1], world.store.addresses()[2]);
+    if (restarts) world.store.kill(1);
+    world.store.disk(1).room = SimDisk::Room::kPlenty;
+    const Contents acknowledged = put_all("wednesday");
+    for (const size_t replica : {0, 2}) world.store.kill(replica);
+    world.network.heal();
+    put_back(0, tuesday[0]);
+    if (restarts) world.store.start(1);
+    world.network.run_for(5s);
+    world.store.start(2);
+    world.network.run_for(5s);
+    EXPECT_EQ(listed(), acknowledged) << restarts;
+  }
+}
+
+TEST_F(Histories, AReplicaThatWasReplacedSinceTheRestoreKeepsOneOutToo) {
+  const Backups tuesday = abandon();
+  const Contents acknowledged = put_all("wednesday");
+  put_back(1, {});
+  world.restart_all([&](size_t replica) {
+    if (replica == 0) world.store.disk(0).table() = tuesday[0];
+  });
+  expect_whole(acknowledged);
+}
+
+TEST_F(Histories, ABackupChangesNothingThoughADiskWasFullSinceTheRestore) {
+  world.put("first", "monday");
+  const Backups monday = back_up();
+  put_all("tuesday");
+  const Backups tuesday = back_up();
+  world.store.disk(1).room = SimDisk::Room::kFull;
+  restore(monday);
+  const Contents acknowledged = put_all("wednesday");
+  put_back(0, tuesday[0]);
+  KNOWN_BUG(EXPECT_EQ(listed(), acknowledged), "tuesday");
+}
+
+TEST_F(Histories, TwoAbandonedBackupsAtOnceChangeNothing) {
   const Backups tuesday = abandon();
   const Contents acknowledged = put_all("wednesday");
   world.restart_all([&](size_t replica) {

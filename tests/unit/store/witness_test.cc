@@ -329,6 +329,7 @@ TEST_F(Witnesses, ALateNodeNeitherDeletesNorEndsAJobThatWasSubmittedAfterTheRest
 // The node's tombstone is slow to land, and in each turn the node starts a little later in the submission.
 TEST_F(Witnesses, NorOneThatIsSubmittedJustAsItJoins) {
   const MemoryTable backup = back_up();
+  size_t refused_repeats = 0;
   for (Duration delay{}; delay < 50ms; delay += 500us) {
     const Toy toy{.key = std::to_string(delay.count())};
     send_third_away();
@@ -349,8 +350,11 @@ TEST_F(Witnesses, NorOneThatIsSubmittedJustAsItJoins) {
     world.network.set_tap(nullptr);
     if (!late.empty()) plant(world, late.front());
     EXPECT_TRUE(exit != "0" || exit_of([&] { world.finish(job); }) == "0") << delay / 1us;
+    if (late.empty()) refused_repeats += exit_of([&] { world.submit(toy); }) == "0" ? 0 : 1;
     world.restart_all();
   }
+  // A node that calls its deletion off leaves the announcement.
+  KNOWN_BUG(EXPECT_EQ(refused_repeats, 0), "refused_repeats");
 }
 
 // Two old disks beside a third that was away leave just the same, and the deletion must then be repeated.
