@@ -424,6 +424,8 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [A restored recursion did not use the disk](bug-restored-recursion.md)
 - [A map that spills to other nodes runs out of memory, once it has had parcels](bug-tables-of-deposited-bales.md)
 - [Repairs on crowded cores, with no fault](repairs-on-crowded-cores.md)
+- [One death in a chain of regroups could still send the job back](bug-answer-overtakes-its-spare.md)
+- [`push PKG/src` lost the package's options](bug-folder-inside-a-package.md)
 
 ## Targets
 

@@ -2,9 +2,10 @@
 //
 // Note [Spares]
 // A lost shard's recipe needs every shard of the round before, which has been released, and so on back to the
-// first. So each target of an exchange posts its result to a partner. A target that is evaluated again, and
-// finds its mail gone, asks for that before it turns to the outboxes. The copies of an exchange are kept for
-// as long as its *lease* lives, which is a heap object that the tables made from it point to.
+// first. So each target of an exchange posts its result to a partner, and waits until it is there. A target
+// that is evaluated again, and finds its mail gone, asks for that before it turns to the outboxes. The copies
+// of an exchange are kept for as long as its *lease* lives, which is a heap object that the tables made from
+// it point to.
 #pragma once
 
 #include <cstdint>

@@ -82,9 +82,10 @@ Value ShardCourier::place(Value thunks, uint64_t exchange, table::Role role) {
   return rounds_.back().wait.get();
 }
 
-Value ShardCourier::wait_for(const std::optional<table::Claim>& claim, Duration patience) {
+Value ShardCourier::wait_for(const std::optional<table::Claim>& claim, Duration patience,
+                             const std::optional<ShardSpares::Posted>& spare) {
   const std::scoped_lock lock(mutex_);
-  waits_.push_back({make_wait(), claim, patience});
+  waits_.push_back({make_wait(), claim, spare, patience});
   tell_loop();
   return waits_.back().remote.get();
 }
@@ -116,12 +117,12 @@ void ShardCourier::distribute(const ShardPlan& plan, const table::Piece& whole) 
   }
 }
 
-Value ShardCourier::after_posting() {
+Value ShardCourier::after_posting(const std::optional<ShardSpares::Posted>& spare) {
   if (letters_.has_news()) {
     links_.wake_loop();
     if (heap::this_evaluator() == 0) machine_.request_yield();
   }
-  return letters_.is_backed_up() ? wait_for(std::nullopt, {}) : Value{};
+  return spare || letters_.is_backed_up() ? wait_for(std::nullopt, kLeastPatience, spare) : Value{};
 }
 
 // To give up costs about what the sources have taken, since all of them then run again.
@@ -140,10 +141,11 @@ bool ShardCourier::wants_spare(uint64_t exchange, table::Zone zone) {
   return plan && plan->partner_of(zone);
 }
 
+// The target's answer lets the round before go. If it overtook the spare, one death could lose both.
 Value ShardCourier::keep(uint64_t exchange, table::Zone zone, std::span<const table::Piece> pieces) {
-  if (const std::shared_ptr<const ShardPlan> plan = find_plan(exchange))
-    spares_.keep(*plan, exchange, zone, pieces);
-  return after_posting();
+  const std::shared_ptr<const ShardPlan> plan = find_plan(exchange);
+  const auto spare = plan ? spares_.keep(*plan, exchange, zone, pieces) : std::nullopt;
+  return after_posting(spare);
 }
 
 void ShardCourier::add_lease(Value lease, uint64_t exchange) {
@@ -200,6 +202,7 @@ void ShardCourier::set_roster(const Roster& roster) {
 void ShardCourier::on_peer_lost(const net::Peer& peer, Time now) {
   owners_.on_peer_lost(peer, now);
   letters_.on_peer_lost(peer);
+  spares_.on_peer_lost(peer);
   if (next_step_ != kNever || !waits_.empty()) has_news_ = true;
 }
 
@@ -362,6 +365,12 @@ void ShardCourier::end(uint64_t exchange) {
 }
 
 bool ShardCourier::is_over(Wait& wait, Time now) {
+  if (wait.spare) {
+    wait.deadline = std::min(wait.deadline, now + wait.patience);
+    if (now < wait.deadline && spares_.is_on_its_way(*wait.spare)) return false;
+    spares_.stop_awaiting(*std::exchange(wait.spare, std::nullopt));
+    wait.deadline = kNever;
+  }
   // A queue that does not move is dropped.
   if (!wait.claim) return !letters_.is_backed_up();
   if (wait.deadline == kNever) wait.deadline = now + wait.patience;

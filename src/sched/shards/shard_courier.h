@@ -80,7 +80,8 @@ class ShardCourier : private table::Courier {
   struct Wait {
     heap::Handle remote;
     std::optional<table::Claim> claim;
-    Duration patience{};  // It ends once nothing has come of it for so long.
+    std::optional<ShardSpares::Posted> spare;  // Without a claim, it first waits for this to arrive.
+    Duration patience{};                       // It ends once nothing has come of it for so long.
     size_t arrived = 0;
     Time deadline = kNever;
   };
@@ -95,11 +96,12 @@ class ShardCourier : private table::Courier {
   void close(uint64_t exchange) override;
 
   heap::Handle make_wait();
-  Value wait_for(const std::optional<table::Claim>& claim, Duration patience);
+  Value wait_for(const std::optional<table::Claim>& claim, Duration patience,
+                 const std::optional<ShardSpares::Posted>& spare = {});
   void tell_loop();
   [[nodiscard]] bool may_spread() const { return has_peers_ && !scheduler_.drops_sparks(); }
   void distribute(const ShardPlan& plan, const table::Piece& whole);
-  Value after_posting();
+  Value after_posting(const std::optional<ShardSpares::Posted>& spare = {});
   // These two give null unless it is open here.
   std::shared_ptr<OpenExchange> find(uint64_t exchange);
   std::shared_ptr<const ShardPlan> find_plan(uint64_t exchange);

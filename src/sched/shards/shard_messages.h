@@ -9,6 +9,7 @@
 //   Offer               exchange, the helper's index in its plan, hops so far
 //   Share               exchange, a loan
 //   Spare               exchange, zone, a table::Letter
+//   Kept                exchange, zone
 //   Recall              exchange, zone, the exchange that the answer is for
 //   Recalled            that exchange, zone, a table::Letter or nothing
 //   Forget              exchanges
@@ -35,6 +36,7 @@ enum class ShardMessage : uint8_t {
   kOffer,
   kShare,
   kSpare,
+  kKept,
   kRecall,
   kRecalled,
   kForget

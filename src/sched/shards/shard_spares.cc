@@ -15,16 +15,40 @@ ShardSpares::ShardSpares(machine::Machine& machine, graph::GlobalHeap& heap, Sha
 
 ShardSpares::~ShardSpares() { machine_.heap().remove_roots(this); }
 
-void ShardSpares::keep(const ShardPlan& plan, uint64_t exchange, table::Zone zone,
-                       std::span<const table::Piece> pieces) {
+std::optional<ShardSpares::Posted> ShardSpares::keep(const ShardPlan& plan, uint64_t exchange,
+                                                     table::Zone zone, std::span<const table::Piece> pieces) {
   const std::optional<net::Peer> partner = plan.partner_of(zone);
-  if (!partner) return;
+  if (!partner) return std::nullopt;
   size_t bytes = 0;
   for (const table::Piece& piece : pieces) bytes += piece.bytes();
   std::string message = Letters::begin(ShardMessage::kSpare, {{exchange, zone.number}}, bytes);
   for (const table::Piece& piece : pieces) table::add_piece(message, piece);
-  if (*partner != self_) return letters_.add_whole(*partner, std::move(message));
-  machine_.tables().spares().keep(exchange, zone, std::string_view(message).substr(message.size() - bytes));
+  if (*partner == self_) {
+    machine_.tables().spares().keep(exchange, zone, std::string_view(message).substr(message.size() - bytes));
+    return std::nullopt;
+  }
+  const Posted spare{*partner, exchange, zone.number};
+  {
+    const std::scoped_lock lock(mutex_);
+    on_their_way_.insert(spare);
+  }
+  letters_.add_whole(*partner, std::move(message));
+  return spare;
+}
+
+bool ShardSpares::is_on_its_way(const Posted& spare) {
+  const std::scoped_lock lock(mutex_);
+  return on_their_way_.contains(spare);
+}
+
+void ShardSpares::stop_awaiting(const Posted& spare) {
+  const std::scoped_lock lock(mutex_);
+  on_their_way_.erase(spare);
+}
+
+void ShardSpares::on_peer_lost(const net::Peer& peer) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(on_their_way_, [&](const Posted& spare) { return std::get<net::Peer>(spare) == peer; });
 }
 
 void ShardSpares::add_lease(Value lease, uint64_t exchange, std::shared_ptr<const ShardPlan> plan) {
@@ -100,10 +124,16 @@ void ShardSpares::on_message(const net::Peer& from, ShardMessage kind, ByteReade
     while (!in.done()) spares.forget(in.word());
     return;
   }
-  if (kind != ShardMessage::kRecall) letters_.open(from, in);
+  if (kind != ShardMessage::kRecall && kind != ShardMessage::kKept) letters_.open(from, in);
   const uint64_t exchange = in.word();
   const table::Zone zone{in.word()};
-  if (kind == ShardMessage::kSpare) return spares.keep(exchange, zone, in.rest());
+  if (kind == ShardMessage::kSpare) {
+    spares.keep(exchange, zone, in.rest());
+    ByteWriter out = begin_message(ShardMessage::kKept);
+    for (const uint64_t word : {exchange, zone.number}) out.word(word);
+    return links_.send_about_shards(from, out.take(), net::Priority::kUrgent);
+  }
+  if (kind == ShardMessage::kKept) return stop_awaiting({from, exchange, zone.number});
   if (kind == ShardMessage::kRecalled) return deliver(exchange, in.rest());
   if (kind != ShardMessage::kRecall) throw Error("malformed message about shards");
   const table::Letter letter = spares.find(exchange, zone);

@@ -7,6 +7,9 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
+#include <set>
+#include <tuple>
 #include <vector>
 
 #include "graph/global_heap.h"
@@ -23,11 +26,21 @@ class ShardSpares : private heap::Roots {
               const net::Peer& self);
   ~ShardSpares() override;
 
-  void keep(const ShardPlan& plan, uint64_t exchange, table::Zone zone, std::span<const table::Piece> pieces);
+  // Its partner, its exchange and its zone's number.
+  using Posted = std::tuple<net::Peer, uint64_t, uint64_t>;
+
+  // Gives nothing unless the spare has been posted to another node.
+  std::optional<Posted> keep(const ShardPlan& plan, uint64_t exchange, table::Zone zone,
+                             std::span<const table::Piece> pieces);
   void add_lease(Value lease, uint64_t exchange, std::shared_ptr<const ShardPlan> plan);
   // Has the pieces delivered to this node's mailbox as exchange `reply`, or that closed. Returns whether
   // either may happen.
   bool recall(uint64_t exchange, table::Zone zone, uint64_t reply);
+
+  // Until its partner has it or is lost, or nothing awaits it.
+  bool is_on_its_way(const Posted& spare);
+  void stop_awaiting(const Posted& spare);
+  void on_peer_lost(const net::Peer& peer);
 
   [[nodiscard]] bool has_news() const { return has_news_; }
   // These two need the evaluators stopped. The first is GlobalHeap::lend(), under the exchange's lease if it
@@ -66,6 +79,7 @@ class ShardSpares : private heap::Roots {
   std::vector<uint64_t> young_;
   std::vector<std::pair<uint64_t, std::shared_ptr<const ShardPlan>>> expired_;
   std::vector<Recall> recalls_;
+  std::set<Posted> on_their_way_;
 };
 
 }  // namespace lazuli::sched
