@@ -12,3 +12,5 @@ The shared folder of snapshots is not touched. The second step stays, for tasks 
 **Cost.** One shell on each machine. A requeued allocation no longer finds its old folders.
 
 **Test.** `test_scancel_drains_a_node_and_leaves_only_the_shared_snapshots`, with a mock of `srun`. The new script has not run under Slurm.
+
+**What failed.** At first every task removed the allocation's whole folder. Where machines share `TMPDIR`, the first to end took the others' along (seen by the restores' tester, a model). Each now has a folder of its own in it.

@@ -26,15 +26,17 @@ fi
 
 # A cancelled allocation starts no further step, so each machine's task removes its own folder.
 run_node() {
-  local node is_stopping
+  # Machines may share TMPDIR.
+  local own=$1/$SLURM_NODEID node is_stopping
   # Slurm may signal the task alone.
   trap 'is_stopping=1; kill "$node" 2>/dev/null' TERM INT
-  lazuli node --data "$@" &
+  lazuli node --data "$own" "${@:2}" &
   node=$!
   [[ -n $is_stopping ]] && kill "$node"
   # A signal ends the wait early.
   while kill -0 "$node" 2>/dev/null; do wait "$node"; done
-  rm -rf "$1"
+  rm -rf "$own"
+  rmdir --ignore-fail-on-non-empty "$1"
   wait "$node"
 }
 # This takes effect once `srun` has returned. To end sooner would cut the nodes' draining short.

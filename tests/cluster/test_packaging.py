@@ -90,7 +90,7 @@ def test_the_slurm_script_lends_a_node_and_leaves_nothing(make_cluster, tmp_path
     srun.chmod(0o755)
     batch = subprocess.Popen(["bash", script], env=os.environ | {
         "PATH": f"{srun.parent}:{os.path.dirname(LAZULI)}:{os.environ['PATH']}", "TMPDIR": str(tmp_path),
-        "SLURM_JOB_ID": "7", "LAZULI_CLUSTER": str(cluster.folder)})
+        "SLURM_JOB_ID": "7", "SLURM_NODEID": "0", "LAZULI_CLUSTER": str(cluster.folder)})
     try:
         assert cluster.ok("run", EXAMPLES / "Parallel.hs", "--", "8", "2") == "150\n"
         assert (tmp_path / "lazuli-7").is_dir()
@@ -111,7 +111,9 @@ echo $? > "$TMPDIR/status"
 
 
 @pytest.mark.parametrize("signal_step", [os.kill, os.killpg], ids=["the task alone", "its children too"])
-def test_scancel_drains_a_node_and_leaves_only_the_shared_snapshots(make_cluster, tmp_path, signal_step):
+@pytest.mark.parametrize("shares_tmpdir", [False, True])
+def test_scancel_drains_a_node_and_leaves_only_the_shared_snapshots(
+        make_cluster, tmp_path, signal_step, shares_tmpdir):
     cluster = make_cluster(1)
     cluster.kill("node0")
     (srun := tmp_path / "bin/srun").parent.mkdir()
@@ -123,14 +125,17 @@ def test_scancel_drains_a_node_and_leaves_only_the_shared_snapshots(make_cluster
     with (tmp_path / "log").open("w") as log:
         batch = subprocess.Popen(words, stderr=log, env=os.environ | {
             "PATH": f"{srun.parent}:{os.path.dirname(LAZULI)}:{os.environ['PATH']}", "TMPDIR": str(tmp_path),
-            "SLURM_JOB_ID": "7", "LAZULI_CLUSTER": str(cluster.folder)})
+            "SLURM_JOB_ID": "7", "SLURM_NODEID": "0", "LAZULI_CLUSTER": str(cluster.folder)})
     try:
         assert cluster.ok("run", EXAMPLES / "Parallel.hs", "--", "8", "2") == "150\n"
         assert (tmp_path / "lazuli-7").is_dir()
+        if shares_tmpdir:
+            (tmp_path / "lazuli-7/1").mkdir()
     finally:
         (tmp_path / "cancelled").touch()
         batch.terminate()
         signal_step(int((tmp_path / "task").read_text()), signal.SIGTERM)
     batch.wait(TIMEOUT_SECONDS)
-    assert not (tmp_path / "lazuli-7").exists() and kept.exists()
+    assert [path.name for path in tmp_path.glob("lazuli-7/**")] == ["lazuli-7", "1"] * shares_tmpdir
+    assert kept.exists()
     assert (tmp_path / "status").read_text() == "0\n" and "draining" in (tmp_path / "log").read_text()
