@@ -1,6 +1,6 @@
 # A backup of an abandoned history overwrote acknowledged data
 
-Cases: audit-1 and history-3; mark-1 and mark-2, which the fix caused; audit-2, which is partly open; and history-1 and history-2, which a first attempt caused. Found by the store's testers, models.
+Cases: audit-1 and history-3; mark-1 to mark-3, which the fix caused; audit-2, which is partly open; and history-1 and history-2, which a first attempt caused. Found by the store's testers, models.
 
 **How it showed.** All three replicas are restored, and give out numbers and ids again. One is then restored from a later backup: versions changed their bytes, and a saved job "has been deleted". A node's tombstone did the same to a later job with its `--id` (audit-2).
 
@@ -19,6 +19,7 @@ A folder is set aside only if both peers attest a later mark than its own, and b
 | history-2 | The manual's restore of all three never served, if the cluster had restarted between their backups | Two that lack the third's mark merge with it |
 | history-3 | A folder with no name fitted any history | One with no mark is the earliest |
 | mark-1, of the present fix | It was enough that both peers held the mark. While a history had none, a replica that was behind copied the backup's, and the sound third one was set aside | A mark that was only copied is not attested |
+| mark-3, likewise | A new disk that had a recent write but not yet the mark was taken for an old copy after a restart, and waited for the third replica | A folder that began empty is not judged until it has once been merged |
 
 | Not taken | Why |
 | --- | --- |

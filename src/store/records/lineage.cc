@@ -86,7 +86,8 @@ Task<Lineage::Summaries> Lineage::lacked_by(size_t replica, Summaries summaries)
 }
 
 Task<bool> Lineage::is_abandoned(size_t replica) {
-  if (ledger_.note().is_vouched_for()) co_return false;
+  const DiskNote& note = ledger_.note();
+  if (note.is_vouched_for() || (note.past() == DiskNote::REFILLING && note.birth() != 0)) co_return false;
   if (!trial_.news.at(replica)) {
     // The rest has come from the peers, or changes no answer.
     std::erase_if(trial_.news.at(replica).emplace(ledger_.scan("")), [this](const Record& summary) {

@@ -13,6 +13,7 @@
 // nor takes until it has been judged:
 //
 //     the operator has vouched for it (kinship.h)     it merges
+//     it began empty, and is still refilling          it merges
 //     it has nothing that this peer lacks             it merges
 //     the third replica does not answer               it waits
 //     a peer attests no later mark                    it merges

@@ -185,6 +185,21 @@ TEST_F(Histories, BackupsFromBothSidesOfARestartRestoreInAnyOrder) {
   }
 }
 
+TEST_F(Histories, ANewDiskThatHasNotCopiedTheMarkYetNeedsOnlyOnePeer) {
+  world.put("first", "monday");
+  world.network.run_for(1s);
+  tap_requests(world, [](const net::Address&, const net::Message&, const Request& request) {
+    return !request.has_copy();
+  });
+  put_back(0, {});
+  for (size_t replica = 0; replica < kReplicas; ++replica) world.store.kill(replica);
+  merge_into(world.store.disk(0).table(), tombstone(Hash::of("a write that was under way")));
+  world.network.set_tap(nullptr);
+  for (const size_t replica : {0, 1}) world.store.start(replica);
+  world.network.run_for(5s);
+  EXPECT_EQ(world.finish(world.submit({})), Toy().output());
+}
+
 TEST_F(Histories, NoCrashMakesASoundFolderSeemOld) {
   world.put("first", "monday");
   for (size_t turn = 0; turn < 90; ++turn) {
