@@ -42,10 +42,14 @@ exactly the same. An answer in the first is a stale answer in the second, so bot
 | Writes wait until the third replica has them, or has been shut out by a lease | It rests on clocks, and the two that shut it out are A and C, one of which may forget |
 | A replica that is asked to stop first hands all that it has to the peer that stays | B cannot know that A had no life in between. A hands over, starts beside C while B is cut off, acknowledges a write, and is put back to the folder that it handed over. A mark in that folder could forbid such a life, but not one on an empty or older folder |
 
-Every history in which one replica is away and another has begun a new life since has such a twin, as long as any two lives may acknowledge any write. [A narrower rule for deletions and revocations](bug-one-away-one-restarted.md) makes a hand-over safe.
+**What is proved.** As long as any two lives may acknowledge any write, every history in which one replica is away and another has begun a new life since has such a twin. So no rule for *reading* can answer there.
+Nor can any protocol, if C goes and A restarts before A and B have exchanged another message, provided that A and C must go on acknowledging whenever B is cut off.
+
+**What is not.** That a stricter rule for *writing* cannot help when A and B have had time to talk since C went, which is the usual case. [One for deletions and revocations](bug-one-away-one-restarted.md) already makes a hand-over safe.
+After a crash or a pause, the refusal is therefore a limit of this protocol, and is not shown to be one of three replicas.
 
 **Left to try.** The twin needs A to acknowledge a removal with C alone. Once neither reaches C, A can pledge to B that it will acknowledge none without B, and each page from B can bind A's later lives, which count only after they have read from B.
-B then knows every removal, as an heir does. The pledge ends when either reaches C. The price is that deletions and revocations wait if C returns just as B goes. Such an heir must not make a removal count with any other replica, since both may hold pledges. It is not built.
+B then knows every removal, as an heir does. The pledge ends when either reaches C. The price is that deletions and revocations wait if C returns just as B goes. Such an heir must not make a removal count with any other replica, since both may hold pledges. It is not built, and has no model or proof.
 
 ## Others that stay open
 
@@ -63,7 +67,8 @@ of some length, every write that lacks the third must take longer than that. Thi
 | Jobs acknowledged in 100 seeds of faults | 7,503 | 3,455 |
 
 It was taken out, since it broke two promises for the commonest faults: `Roots.ARootThatDiesWithItsReplicaIsReplacedAtOnce` and `FullDisks.WhicheverIsFullLearnsThatJobsHaveEnded` failed.
-Not built: only the first such write waits 1 s, and later ones 50 ms, while a gap of 50 ms keeps the replica from vouching beside the one that was away.
+A cheaper variant has such writes wait only until the third has been away for 1 s, and 50 ms after that, while a gap of 50 ms keeps the replica from vouching beside the one that was away.
+Its waits were built, and taken out. The test of full disks then passed, but the dead root was still replaced after 1.003 s, where the test allows 0.1. It was the same when leases did not wait. The rule about gaps was not built.
 
 **K15: under a btrfs quota a replica starts afresh** (`test_a_replica_that_meets_a_btrfs_quota_*`). Built: the handler of SIGBUS gave ballast, synced the file system, and had the access tried again. It bore five faults of six in a traced run.
 But at its quota btrfs refuses to shorten a file, so the whole ballast goes, and the program that fills the disk gets it before the next fault. The test still failed, and it was taken out. Only an index in private memory avoids the mapping, and a backup of a running replica needs the shared one.
