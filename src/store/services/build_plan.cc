@@ -192,8 +192,8 @@ class BuildPlans::Search {
     }
     for (const std::string& sibling : siblings_of(push)) {
       const std::optional<uint64_t> version =
-          last_version_in(plans_.records_, owner_of(push), push.cabal().name(), sibling,
-                          push.package().empty() ? UINT64_MAX : push.source().version());
+          plans_.last_version(owner_of(push), push.cabal().name(), sibling,
+                              push.package().empty() ? UINT64_MAX : push.source().version());
       if (!version) continue;
       const ModuleRecord& importer = plans_.load(sibling, *version);
       for (const std::string& name : importer.source().imports()) {
@@ -222,7 +222,7 @@ class BuildPlans::Search {
     const std::string& name = push.source().module();
     const bool is_left_out =
         std::ranges::count(last.cabal().left_out(), name) > 0 &&
-        last_version_in(plans_.records_, owner_of(push), package, name) == push.source().version();
+        plans_.last_version(owner_of(push), package, name, UINT64_MAX) == push.source().version();
     return is_left_out ? last.cabal() : push.cabal();
   }
 
@@ -234,6 +234,7 @@ class BuildPlans::Search {
 
   std::optional<std::string> objection(const ModuleRecord& asker, const ModuleRecord& push) {
     const CabalFile& cabal = push.cabal();
+    if (cabal.name() == asker.cabal().name()) return std::nullopt;  // No package needs itself.
     const std::optional<std::string> bound = unmet_bound(bounds_of(asker), cabal.name(), cabal.version());
     if (!bound || is_pinned(push) || !means(asker, push)) return std::nullopt;
     const std::string module = is_seal(push.source().module()) || push.source().version() == 0
@@ -271,7 +272,7 @@ class BuildPlans::Search {
       const ModuleRecord& last = *latest.at(seal_of(owner_of(*module), package));
       if (last.source().version() == module->source().version()) continue;
       const std::optional<uint64_t> then =
-          last_version_in(plans_.records_, owner_of(last), package, name, last.source().version());
+          plans_.last_version(owner_of(last), package, name, last.source().version());
       if (then && plans_.load(name, *then).source().text() != module->source().text())
         return fail(describe_mixture(*module, last));
     }
@@ -446,6 +447,14 @@ const ModuleRecord& BuildPlans::load(const std::string& name, uint64_t version) 
   const std::pair key(name, version);
   if (!loaded_.contains(key)) loaded_[key] = records_.load(name, version);
   return loaded_.at(key);
+}
+
+std::optional<uint64_t> BuildPlans::last_version(const std::string& owner, const std::string& package,
+                                                 const std::string& module, uint64_t at_most) {
+  const auto [entry, is_new] = last_versions_.try_emplace({seal_of(owner, package), module});
+  if (is_new) entry->second = last_version_in(records_, owner, package, module);
+  if (entry->second.value_or(0) <= at_most) return entry->second;
+  return last_version_in(records_, owner, package, module, at_most);
 }
 
 const std::vector<ModuleRecord>& BuildPlans::namesakes(const std::string& package) {

@@ -48,6 +48,9 @@ class BuildPlans {
   class Search;
 
   const ModuleRecord& load(const std::string& name, uint64_t version);
+  // As last_version_in.
+  std::optional<uint64_t> last_version(const std::string& owner, const std::string& package,
+                                       const std::string& module, uint64_t at_most);
   // A seal for each Cabal file that a package of that name has had, newest first.
   const std::vector<const ModuleRecord*>& history(const std::string& package);
   // The newest seal of each user's package of that name.
@@ -59,6 +62,7 @@ class BuildPlans {
   const std::set<std::string> pinned_;
   std::map<std::pair<std::string, uint64_t>, ModuleRecord> loaded_;
   std::map<std::string, std::vector<const ModuleRecord*>> histories_;
+  std::map<std::pair<std::string, std::string>, std::optional<uint64_t>> last_versions_;
   std::map<std::string, std::vector<ModuleRecord>> namesakes_;
 };
 

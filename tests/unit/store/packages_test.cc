@@ -8,6 +8,12 @@
 namespace lazuli::store {
 namespace {
 
+uint64_t reads_of(World& world) {
+  uint64_t sum = 0;
+  for (size_t replica = 0; replica < kReplicas; ++replica) sum += world.store.disk(replica).table().reads;
+  return sum;
+}
+
 TEST(Packages, AnImportReadsAFewRecordsForEachModuleHoweverOftenItWasPushed) {
   constexpr uint64_t kModules = 30;
   constexpr int kPushes = 12;
@@ -22,18 +28,40 @@ TEST(Packages, AnImportReadsAFewRecordsForEachModuleHoweverOftenItWasPushed) {
     world.run(world.admin(), session.push(package, ""));
   }
   world.network.run_for(10s);
-  const auto reads = [&] {
-    uint64_t sum = 0;
-    for (size_t replica = 0; replica < kReplicas; ++replica) sum += world.store.disk(replica).table().reads;
-    return sum;
-  };
 
-  const uint64_t before = reads();
+  const uint64_t before = reads_of(world);
   const Program resolved = world.run(world.admin(), session.resolve(program, {}, nullptr));
-  EXPECT_LT(reads() - before, 15 * kModules);
+  EXPECT_LT(reads_of(world) - before, 15 * kModules);
   ASSERT_EQ(resolved.sources_size(), kModules + 1);
   for (int i = 1; i < resolved.sources_size(); ++i)
     EXPECT_EQ(resolved.sources(i).text(), std::to_string(kPushes));
+}
+
+TEST(Packages, ThePlansOfModulesThatWerePushedOneByOneShareTheirReads) {
+  constexpr uint64_t kModules = 30;
+  World world;
+  Session& session = *world.admin().session;
+  const auto name = [](uint64_t i) { return fmt::format("M{}", i); };
+  const auto push_alone = [&](uint64_t module, const std::string& text) {
+    Program file;
+    *file.add_sources() = source_of(name(module), text);
+    if (module > 0) file.mutable_sources(0)->add_imports(name(module - 1));
+    CabalFile cabal;
+    cabal.set_name("chain");
+    for (uint64_t i = 0; i < kModules; ++i) {
+      if (i != module) cabal.add_left_out(name(i));
+    }
+    world.run(world.admin(), session.push(file, "", false, cabal));
+  };
+  for (uint64_t i = 0; i < kModules; ++i) push_alone(i, "old");
+  push_alone(0, "new");
+  world.network.run_for(10s);
+  Program program = Toy{}.submission().program;
+  program.mutable_sources(0)->add_imports(name(kModules - 1));
+
+  const uint64_t before = reads_of(world);
+  EXPECT_EQ(world.run(world.admin(), session.resolve(program, {}, nullptr)).sources_size(), kModules + 1);
+  EXPECT_LT(reads_of(world) - before, 50 * kModules);
 }
 
 using testing::HasSubstr;
