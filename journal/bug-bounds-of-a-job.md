@@ -32,12 +32,13 @@ its owner's own if the stamps say that this was there, and otherwise any.
 | Silent: a file with the recorded text lost its package's bounds | It stands for that version |
 | Silent: a third module's pin gave halves of two pushes, or a module with no version for a bound | Both are refused |
 
-The tester of bounds, a model, then found four more (`bound-1` to `bound-4`):
+The tester of bounds, a model, then found five more (`bound-1` to `bound-5`):
 
 | How it showed | Fix |
 | --- | --- |
 | A job took 12 s to submit after 80 modules were pushed one by one (`Packages.ThePlansOf*`) | Pushes of one package are not compared, and plans share their reads: 0.3 s |
 | Silent: halves of two pushes, if the later half came as one file | Each module must be what its package had at the latest of them |
+| Silent: under a plain folder, a file that copies both the recorded and the newest version lost its bounds | It is judged as the newest |
 | Refused: versions of unrelated packages used up the tries | A failure goes back to the last push that it is due to |
 | Refused: a file's bound was held against a namesake | The imports of the modules that it leaves out also say whose package is meant |
 

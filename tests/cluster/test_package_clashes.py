@@ -382,7 +382,7 @@ def test_a_file_that_is_a_copy_does_not_lead_into_another_package(cluster, push,
     program(module_text("Frame", "Peg"), "Frame.hs")
     assert cluster.ok("eval", printing("Harp")) == "[1]\n"
     push("tents", Peg=77)
-    assert "Harp=1 imports Peg=1 of its own package" in cluster.fails(1, "eval", printing("Harp"))
+    assert "Frame=1 imports Peg=1 of its own package" in cluster.fails(1, "eval", printing("Harp"))
     program(module_text("Peg", 2), "Peg.hs")
     assert cluster.ok("eval", printing("Harp")) == "[2]\n"
 
@@ -531,3 +531,12 @@ def test_a_plan_is_found_past_the_versions_of_unrelated_packages(cluster, push, 
     push_chain("2", ">=2")
     push("waves", Wave=2)
     assert cluster.ok("eval", printing("Coast")) == "[2]\n"
+
+
+def test_a_copy_keeps_its_bounds_under_an_importer_with_no_cabal_file(cluster, push, printing, program):
+    push("teas", Tea=1)
+    push("pots", needs="teas <2", Pot="Tea")
+    cluster.ok("push", program(module_text("Table", "Pot"), "plain/Table.hs").parent)
+    push("teas", version="2", Tea=77)
+    program(module_text("Pot", "Tea"), "Pot.hs")
+    assert "pots.cabal:7: " in cluster.fails(1, "eval", printing("Table"))

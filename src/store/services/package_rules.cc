@@ -110,7 +110,7 @@ void PackageRules::keep_packages_whole(const Program& program, int own_sources, 
   check_plans(importers, modules, demands);
 }
 
-// A file may only be a copy of what the package got when it was pushed, or of the newest version. It then
+// A file may only be a copy of what the package got when it was pushed, or of the newest version. The latter
 // gains that number, to be judged as that version would be.
 void PackageRules::check_file(const ModuleRecord& importer, Source& file) {
   Source meant;
@@ -118,9 +118,9 @@ void PackageRules::check_file(const ModuleRecord& importer, Source& file) {
   for (const ModuleVersion& import : importer.imports().versions()) {
     if (import.module() != file.module()) continue;
     meant = records_.load(import.module(), import.version()).source();
-    if (file.text() == meant.text()) return;
     const Source newest = records_.newest(file.module()).value_or(ModuleRecord()).source();
     if (file.text() == newest.text()) return file.set_version(newest.version());
+    if (file.text() == meant.text()) return;
   }
   reject(
       "{} imports {}{}, which differs from the program's own {}: rename that module, or have a file for {} "
