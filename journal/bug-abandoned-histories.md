@@ -7,7 +7,7 @@ Cases: audit-1 and history-3; mark-1 to mark-3, which the fix caused; audit-2, w
 **Cause.** Nothing marked the fork.
 
 **Fix, for replicas** (`src/store/records/lineage.h`). Each start of several replicas at once stores a mark, which is confirmed once all three have synced it. Marks are ordinary records, so a folder's marks are its ancestors.
-A folder is set aside only if both peers attest a later mark than its own, and both lack some record of its. A replica attests a mark that it helped to confirm, or with which it has merged from both peers. In every other case it merges, as before, so three replicas that are up never wait for each other.
+A folder is set aside only if both peers attest a later mark than its own, and both lack a name, version, user or deletion of its. The file is then kept for good. A replica attests a mark that it helped to confirm, or with which it has merged from both peers. In every other case it merges, as before, so three replicas that are up never wait for each other.
 
 **Fix, for nodes.** A node's offer names its job's witnesses, and is dropped if the job that has the id has others. That covers its copy of an outcome too. A tombstone that was slow to land could still take a job that was acknowledged after that check. So the replica now announces it first, as for `delete`, and looks for the job again. A submission with `--id` looks for the announcement before and after it makes its job, which costs two more reads.
 
@@ -39,6 +39,6 @@ A folder is set aside only if both peers attest a later mark than its own, and b
   The first must undo the deletion, and the second must not. Only the operator knows which, and says so by removing `witness/` (`Witnesses.ItDoesIf*`). The backup still has the job.
 
 **Cost.** Up to three records of about 100 bytes for each common start, kept for good, and 35 bytes in each side of a merge. An old copy sends its summaries to a peer once, and if that peer lacks some, it does not serve while the third is away.
-After two lost disks, once the cluster has gone on, restoring one replica no longer brings results back.
+After two lost disks, once the cluster has gone on, restoring one replica brings results back only if its backup has none of those four that the cluster lacks.
 
 **Tests.** `Histories.*`, `test_a_backup_of_an_abandoned_history_is_set_aside`, `Witnesses.ALateNodeNeitherDeletes*` and `Witnesses.NorOneThatIsSubmitted*`.

@@ -116,5 +116,12 @@ def test_a_backup_of_an_abandoned_history_is_set_aside(replicas, tmp_path):
     job = save()
     wait_for(lambda: marks(replicas.file(1)) & marks(replicas.file(2)) - marks(tmp_path / "tuesday.db"), "a mark")
     restore("tuesday.db", 0)
+    replicas.stop(0)
+    for file in replicas.data(0).glob("store.db*"):
+        file.unlink()
+    shutil.copy(tmp_path / "tuesday.db", replicas.file(0))
+    replicas.up(0)
     assert replicas.ok("result", job) == "k\n"
-    assert sql(replicas.data(0) / "damaged-store.db", "SELECT 1 FROM records WHERE key = ?", b"D" + bytes.fromhex(job))
+    for number in (1, 2):
+        kept = replicas.data(0) / f"abandoned-{number}-store.db"
+        assert sql(kept, "SELECT 1 FROM records WHERE key = ?", b"D" + bytes.fromhex(job))

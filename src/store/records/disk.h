@@ -102,6 +102,8 @@ class Disk {
   virtual void reopen() = 0;
   // Moves the table out of the way, and keeps it. Call reopen() next. Throws Error.
   virtual void set_aside() = 0;
+  // Likewise, but nothing ever reads or overwrites it. It ends any salvage.
+  virtual void abandon() = 0;
   // Null unless something has been set aside since the last end_salvage(), also before a restart.
   virtual std::unique_ptr<Salvage> salvage() = 0;
   // What was set aside is needed no more, and may be overwritten.

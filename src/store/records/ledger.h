@@ -120,8 +120,8 @@ class Ledger {
   void take_name();
   // If its records were saved from a damaged file, sets them aside too, begins empty, and returns true.
   bool forgo_salvage();
-  // Sets the file aside, and saves nothing from it.
-  void begin_empty();
+  // Sets the file aside for good, and begins empty.
+  void abandon();
 
   // Without the format and the name. Every write takes it to the disk, once the folder has the name.
   [[nodiscard]] const DiskNote& note() const { return note_; }
@@ -156,6 +156,7 @@ class Ledger {
   // In ledger_mend.cc.
   void open_at_start();
   void on_damage(std::string_view reason);
+  void close_and_mend();
   Task<> mend();
   Task<> load();
   Survey survey_again();
@@ -194,6 +195,7 @@ class Ledger {
 
   uint64_t damage_count_ = 0;
   std::set<std::string> suspects_;  // Keys whose reads went wrong.
+  bool must_abandon_ = false;
   bool must_set_aside_ = false;
   bool must_forgo_salvage_ = false;
   bool has_set_aside_ = false;         // And has not merged from both peers since.

@@ -74,14 +74,19 @@ void Ledger::on_damage(std::string_view reason) {
 bool Ledger::forgo_salvage() {
   if (!has_set_aside_) return false;
   spdlog::warn("nothing left in the damaged database shows whose it is, so all is copied from the peers");
-  begin_empty();
+  must_set_aside_ = must_forgo_salvage_ = true;
+  close_and_mend();
   return true;
 }
 
-void Ledger::begin_empty() {
+void Ledger::abandon() {
+  must_abandon_ = true;
+  close_and_mend();
+}
+
+void Ledger::close_and_mend() {
   ++opening_;
   state_ = State::kClosed;
-  must_set_aside_ = must_forgo_salvage_ = true;
   begin_life();
   executor_.spawn(mend());
 }
@@ -93,6 +98,8 @@ Task<> Ledger::mend() {
     bool has_opened = false;
     std::string reason;
     try {
+      if (must_abandon_) disk_.abandon();
+      must_abandon_ = false;
       if (must_set_aside_) {
         disk_.set_aside();
         must_set_aside_ = false;

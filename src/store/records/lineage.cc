@@ -14,6 +14,12 @@ constexpr size_t kPageRecords = 4096;
 constexpr uint64_t kConfirmedRank = 1;
 constexpr std::string_view kDoubtMessage = "a replica's folder is an old copy, and has not been judged yet";
 
+// The rest of another history only adds jobs and their results.
+bool can_overwrite(Kind kind) {
+  return kind == Kind::kData || kind == Kind::kModule || kind == Kind::kDecision || kind == Kind::kUser ||
+         kind == Kind::kTombstone;
+}
+
 // Confirmed or not.
 std::string latest_mark(Ledger& ledger) {
   const std::vector<Record> first = ledger.scan(prefix_of(Kind::kMark), {}, 1);
@@ -58,8 +64,8 @@ Task<> Lineage::judge(size_t replica, std::string mark) {
   }
   spdlog::warn(
       "the database is an old copy, with records that the cluster has gone on without, as after a restore. "
-      "It is set aside as damaged-store.db, and all is copied from the peers");
-  ledger_.begin_empty();
+      "It is set aside as abandoned-N-store.db, and all is copied from the peers");
+  ledger_.abandon();
   unavailable("{}", kDoubtMessage);
 }
 
@@ -89,10 +95,9 @@ Task<bool> Lineage::is_abandoned(size_t replica) {
   const DiskNote& note = ledger_.note();
   if (note.is_vouched_for() || (note.past() == DiskNote::REFILLING && note.birth() != 0)) co_return false;
   if (!trial_.news.at(replica)) {
-    // The rest has come from the peers, or changes no answer.
+    // Later ones have come from the peers.
     std::erase_if(trial_.news.at(replica).emplace(ledger_.scan("")), [this](const Record& summary) {
-      const Kind kind = kind_of(summary.key());
-      return summary.position() > ledger_.found_position() || is_bulky(kind) || is_hint(kind);
+      return summary.position() > ledger_.found_position() || !can_overwrite(kind_of(summary.key()));
     });
   }
   Summaries news = co_await lacked_by(replica, *trial_.news.at(replica));

@@ -20,6 +20,8 @@
 //     it has nothing that both peers lack             it merges
 //     otherwise                                       it is set aside, and begins empty
 //
+// Only names, versions, users and deletions count for that.
+//
 // To hold a mark proves nothing, since it may have been copied from the one old disk. A replica *attests* one
 // in its note if it took part in confirming it, or has since merged from both peers. So a folder that both
 // attest against is not the one that they met in its place, and to set it aside loses a disk that was already

@@ -56,6 +56,16 @@ void sync_path(const fs::path& path) {
     throw Error("cannot sync {}: {}", path.string(), system_reason());
 }
 
+void rename_database(const fs::path& folder, const std::string& name) {
+  for (const std::string_view suffix : kSuffixes) {
+    const std::string from = (folder / kFileName).string().append(suffix);
+    const std::string to = (folder / name).string().append(suffix);
+    if (rename(from.c_str(), to.c_str()) != 0 && errno != ENOENT)
+      throw Error("cannot rename {}: {}", from, system_reason());
+  }
+  sync_path(folder);
+}
+
 Disk::Result result_of(const std::function<void()>& change, std::string& reason) {
   try {
     change();
@@ -170,13 +180,16 @@ void SqliteDisk::set_aside() {
   const std::vector<fs::path> taken = files_set_aside(folder_);
   size_t number = 1;
   while (std::ranges::count(taken, folder_ / aside_name(number)) != 0) ++number;
-  for (const std::string_view suffix : kSuffixes) {
-    const std::string from = (folder_ / kFileName).string().append(suffix);
-    const std::string to = (folder_ / aside_name(number)).string().append(suffix);
-    if (rename(from.c_str(), to.c_str()) != 0 && errno != ENOENT)
-      throw Error("cannot rename {}: {}", from, system_reason());
+  rename_database(folder_, aside_name(number));
+}
+
+void SqliteDisk::abandon() {
+  close();
+  end_salvage();
+  for (size_t number = 1;; ++number) {
+    const std::string name = fmt::format("abandoned-{}-{}", number, kFileName);
+    if (!is_there(folder_ / name)) return rename_database(folder_, name);
   }
-  sync_path(folder_);
 }
 
 std::unique_ptr<Salvage> SqliteDisk::salvage() {

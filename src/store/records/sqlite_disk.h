@@ -42,6 +42,7 @@ class SqliteDisk : public Disk {
   void check_structure() override;
   void reopen() override;
   void set_aside() override;
+  void abandon() override;
   std::unique_ptr<Salvage> salvage() override;
   void end_salvage() override;
 

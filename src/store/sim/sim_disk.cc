@@ -174,6 +174,11 @@ uint64_t SimDisk::free_bytes() {
 
 void SimDisk::set_aside() { aside_.push_back(std::exchange(table_, {})); }
 
+void SimDisk::abandon() {
+  table_ = {};
+  aside_.clear();
+}
+
 std::unique_ptr<Salvage> SimDisk::salvage() {
   if (aside_.empty()) return nullptr;
   std::vector<std::string> notes;

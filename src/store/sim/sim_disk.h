@@ -59,6 +59,7 @@ class SimDisk : public Disk {
   uint64_t free_bytes() override;
   void reopen() override;
   void set_aside() override;
+  void abandon() override;
   std::unique_ptr<Salvage> salvage() override;
   void end_salvage() override { aside_.clear(); }
 

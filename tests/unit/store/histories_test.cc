@@ -152,6 +152,16 @@ TEST_F(Histories, TwoAbandonedBackupsAtOnceChangeNothing) {
   KNOWN_BUG(EXPECT_EQ(listed(), acknowledged), "tuesday");
 }
 
+TEST_F(Histories, ABackupThatOnlyAddsJobsBringsTheirResultsBack) {
+  const Contents acknowledged = put_all("monday");
+  const Backups monday = back_up();
+  world.wait(job = world.submit({}));
+  const Backups tuesday = back_up();
+  restore(monday);
+  put_back(0, tuesday[0]);
+  expect_whole(acknowledged);
+}
+
 TEST_F(Histories, AllThreeCanGoBackToAnAbandonedOne) {
   const Backups tuesday = abandon(1);
   put_all("wednesday");
