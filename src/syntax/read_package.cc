@@ -162,14 +162,9 @@ bool is_inside_a_package(fs::path folder) {
   return false;
 }
 
-// For a module of a plain folder inside a package. A Cabal file that is refused says nothing.
+// For a module of a plain folder inside a package.
 void refuse_loss_of_options(const ModuleFile& module, const std::vector<std::string>& extensions) {
-  std::optional<Listing> listing;
-  try {
-    listing = listing_of(module.file_name, extensions);
-  } catch (const Error&) {
-    return;
-  }
+  std::optional<Listing> listing = listing_of(module.file_name, extensions);
   if (!listing) return;
   Lookup& lookup = listing->library.lookup;
   // Those that were given on the command line are not lost.
@@ -190,7 +185,7 @@ Package read_package(const fs::path& folder, const std::vector<std::string>& ext
       throw Error("{} has a package.yaml: run hpack to make its Cabal file", folder.string());
     const Lookup lookup{.folders = {folder}, .extensions = extensions};
     Package plain{.modules = read_all(folder, Walk(lookup).names(), lookup)};
-    if (is_inside_a_package(canonical(folder))) {
+    if (is_inside_a_package(absolute(folder).lexically_normal()) || is_inside_a_package(canonical(folder))) {
       for (const ModuleFile& module : plain.modules) refuse_loss_of_options(module, extensions);
     }
     return plain;

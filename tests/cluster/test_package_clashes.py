@@ -504,6 +504,10 @@ def test_a_folder_inside_a_package_does_not_lose_its_options(cluster, program):
     cabal("default-extensions: BangPatterns")
     assert "would lose the options of the package kites" in cluster.fails(1, "push", folder)
     cluster.ok("push", "-XBangPatterns", folder)
+    outside = folder.rename(folder.parent.with_name("outside"))
+    folder.symlink_to(outside)
+    assert "outside the package" in cluster.fails(1, "push", folder)
+    cluster.ok("push", outside)
 
 
 def test_a_pin_does_not_mix_two_pushes_if_the_later_is_of_one_file(cluster, push, package, printing, program):
