@@ -5,6 +5,7 @@
 --   lookups  a map of N numbers is built in order, and PASSES thousand of them are read in no order
 --   rings    likewise, but each value is a short cyclic list
 --   log      N lists of 80 numbers are appended to a map, and after each PASSES of them an earlier one is read
+--   blobs    likewise, with 40 numbers and a string of 4,100 bytes
 --   leak     N numbers are inserted into a map in no order
 --   brim     likewise, and then PASSES thousand of them are read
 --   pairs    sparks make N boxed arrays of SIZE numbers, and in each pass others read two at a time, element by element
@@ -16,6 +17,7 @@ import Control.Parallel
 import Control.Parallel.Strategies
 import Data.Array
 import Data.Bits
+import qualified Data.ByteString as B
 import Data.List (foldl')
 import qualified Data.Map.Strict as M
 import qualified Data.Vector.Unboxed as U
@@ -64,6 +66,14 @@ main = do
                 m' = M.insert i v m
             in h' `seq` m' `seq` (m', h')
       print (snd (foldl' step (M.singleton 0 [0], 0) [1 .. n]))
+    "blobs" -> do
+      let step (m, h) i =
+            let v = take 40 (iterate (mix 1) i)
+                blob = B.replicate 4100 (fromIntegral i)
+                h' = mix (h + sum v) (if i `mod` passes == 0 then head (fst (m M.! (mix h i `mod` i))) else 0)
+                m' = blob `seq` M.insert i (v, blob) m
+            in h' `seq` m' `seq` (m', h')
+      print (snd (foldl' step (M.singleton 0 ([0], B.empty), 0) [1 .. n]))
     "rings" -> do
       let ring x = let c = x : x + 1 : x + 2 : c in sum (take 3 c) `seq` c
           table = foldl' (\m i -> M.insert i (ring (mix 0 i)) m) M.empty [0 .. n - 1]

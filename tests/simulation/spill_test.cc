@@ -114,6 +114,14 @@ TEST_F(Spilling, AndYetItsBalesGrowBeforeTheirTablesFillItsNode) {
   EXPECT_EQ(later_runs(), 0);
 }
 
+TEST_F(Spilling, AlsoBesideStringsThatGoAlone) {
+  slice_ = 5us;
+  memory_bytes_ = 8 * kMiB;
+  start(16, 16 * kMiB, {"blobs", "50000", "10"});
+  expect_right_answer();
+  EXPECT_EQ(later_runs(), 0);
+}
+
 TEST_F(Spilling, WhatMutableStateAndSearchesHoldGoesToo) {
   for (const char* way : {"held", "listed", "beside", "search"}) {
     cluster_.reset();
