@@ -23,25 +23,8 @@ if [[ -n $shared && " $*" != *" --snapshots"* ]]; then
   [[ -d $shared ]] || shared=$(dirname "$shared")
   set -- --snapshots "$shared/snapshots" "$@"
 fi
-
-# A cancelled allocation starts no further step, so each machine's task removes its own folder.
-run_node() {
-  # Machines may share TMPDIR.
-  local own=$1/$SLURM_NODEID node is_stopping
-  # Slurm may signal the task alone.
-  trap 'is_stopping=1; kill "$node" 2>/dev/null' TERM INT
-  lazuli node --data "$own" "${@:2}" &
-  node=$!
-  [[ -n $is_stopping ]] && kill "$node"
-  # A signal ends the wait early.
-  while kill -0 "$node" 2>/dev/null; do wait "$node"; done
-  rm -rf "$own"
-  rmdir --ignore-fail-on-non-empty "$1"
-  wait "$node"
-}
 # This takes effect once `srun` has returned. To end sooner would cut the nodes' draining short.
 trap exit TERM
-srun --no-kill --kill-on-bad-exit=0 --cpu-bind=none --wait=0 \
-  bash -c "$(declare -f run_node); run_node \"\$@\"" lazuli "$data" "$@"
-# For tasks that were killed.
+srun --no-kill --kill-on-bad-exit=0 --cpu-bind=none --wait=0 lazuli node --data "$data" --temporary "$@"
+# For tasks that were killed. A cancelled allocation starts no such step.
 srun --no-kill rm -rf "$data"

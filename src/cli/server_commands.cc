@@ -1,4 +1,5 @@
 // lazuli replica, node
+#include <absl/cleanup/cleanup.h>
 #include <ifaddrs.h>
 #include <netinet/in.h>
 #include <spdlog/spdlog.h>
@@ -103,6 +104,7 @@ struct MemberOptions {
   std::optional<size_t> region;
   bool single = false;
   bool is_preemptible = false;
+  bool is_temporary = false;
 };
 
 // Secondary addresses too, which no route leaves from.
@@ -278,6 +280,19 @@ void run_nodes(const MemberOptions& options) {
   supervise(nodes);
 }
 
+// Other machines may share the folder that is given.
+void run_machine(const MemberOptions& options) {
+  if (!options.is_temporary) return run_nodes(options);
+  MemberOptions own = options;
+  own.data_dir = fs::path(options.data_dir) / ("machine-" + options.name);
+  const absl::Cleanup removal = [&] {
+    std::error_code ignored;
+    fs::remove_all(own.data_dir, ignored);
+    fs::remove(options.data_dir, ignored);
+  };
+  run_nodes(own);
+}
+
 // In a log of JSON, the error that ends the process is JSON too.
 template <void (*kRun)(const MemberOptions&)>
 void logging_errors(const MemberOptions& options) {
@@ -301,16 +316,19 @@ void add_server_commands(CLI::App& app) {
   const Command<MemberOptions> node(app, "node", "Run this machine's nodes, and restart any that die",
                                     "  lazuli node --cluster /etc/lazuli --data /var/lib/lazuli/nodes\n"
                                     "  lazuli node --data /tmp/lazuli --nodes 8 --listen 0.0.0.0:7500",
-                                    logging_errors<run_nodes>);
+                                    logging_errors<run_machine>);
   CLI::Option* count = node.options->layout.add_to(node.parser);
   node.options->add_to(node.parser,
                        "The first node's address; the others take the next ports. The default is any");
   node.options->server.add_memory_to(node.parser);
   node.parser.add_flag("--preemptible", node.options->is_preemptible,
                        "This machine may be taken away, so prefer others as roots");
+  node.parser.add_flag("--temporary", node.options->is_temporary,
+                       "Keep data in a folder of this machine's within --data, and remove it at the end");
   node.parser.add_flag("--single", node.options->single, "Be one node, in this process")
       ->excludes(count)
-      ->excludes("--metrics");
+      ->excludes("--metrics")
+      ->excludes("--temporary");
   node.parser.add_option("--region", node.options->region, "The NUMA region to keep to")->group("");
   node.parser.add_option("--machine-data", node.options->machine_dir, "Its supervisor's --data")->group("");
   node.parser.add_option("--metrics-file", node.options->metrics_file, "Written once a second")->group("");

@@ -90,7 +90,7 @@ def test_the_slurm_script_lends_a_node_and_leaves_nothing(make_cluster, tmp_path
     srun.chmod(0o755)
     batch = subprocess.Popen(["bash", script], env=os.environ | {
         "PATH": f"{srun.parent}:{os.path.dirname(LAZULI)}:{os.environ['PATH']}", "TMPDIR": str(tmp_path),
-        "SLURM_JOB_ID": "7", "SLURM_NODEID": "0", "LAZULI_CLUSTER": str(cluster.folder)})
+        "SLURM_JOB_ID": "7", "LAZULI_CLUSTER": str(cluster.folder)})
     try:
         assert cluster.ok("run", EXAMPLES / "Parallel.hs", "--", "8", "2") == "150\n"
         assert (tmp_path / "lazuli-7").is_dir()
@@ -125,7 +125,7 @@ def test_scancel_drains_a_node_and_leaves_only_the_shared_snapshots(
     with (tmp_path / "log").open("w") as log:
         batch = subprocess.Popen(words, stderr=log, env=os.environ | {
             "PATH": f"{srun.parent}:{os.path.dirname(LAZULI)}:{os.environ['PATH']}", "TMPDIR": str(tmp_path),
-            "SLURM_JOB_ID": "7", "SLURM_NODEID": "0", "LAZULI_CLUSTER": str(cluster.folder)})
+            "SLURM_JOB_ID": "7", "LAZULI_CLUSTER": str(cluster.folder)})
     try:
         assert cluster.ok("run", EXAMPLES / "Parallel.hs", "--", "8", "2") == "150\n"
         assert (tmp_path / "lazuli-7").is_dir()
