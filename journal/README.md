@@ -426,6 +426,8 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [Repairs on crowded cores, with no fault](repairs-on-crowded-cores.md)
 - [One death in a chain of regroups could still send the job back](bug-answer-overtakes-its-spare.md)
 - [`push PKG/src` lost the package's options](bug-folder-inside-a-package.md)
+- [After a restore, a repeat did not mend a job that had failed for want of its input](bug-repeat-after-a-lost-input.md)
+- [After a restore, an array's unread elements come one a round trip](bug-restored-elements.md)
 
 ## Targets
 
