@@ -323,7 +323,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [One node's disk stopped a job's snapshots, or cost it those that it had](bug-one-disk-stopped-snapshots.md)
 - [One replica that was short of room stopped snapshots, or had their files removed](bug-one-replica-judged-snapshots.md)
 - [Open bugs of the global heap and of spilling](bug-open-in-the-heap.md)
-- [Open bugs that have no test yet](bug-open-without-tests.md)
+- [Bugs that were first listed without a test](bug-open-without-tests.md)
 - [Outages failed healthy jobs](bug-outages-and-time-limits.md)
 - [Placeholders filled a small node](bug-placeholders-fill-a-node.md)
 - [`CPP` gave another text than GHC's](bug-preprocessor.md)

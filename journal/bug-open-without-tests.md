@@ -1,6 +1,6 @@
-# Open bugs that have no test yet
+# Bugs that were first listed without a test
 
-No fix was attempted for these. None has a case, and each finder is a model. The README's others without a test have their own entries.
+None has a case, and each finder is a model. The first and the last are fixed, and the other two in part. What is left of them is in the README, with tests that are expected to fail.
 
 | Finder | How it shows | Cause, by reading |
 | --- | --- | --- |
