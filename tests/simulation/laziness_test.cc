@@ -1,6 +1,7 @@
 // How shared lazy tables move, checked in virtual time.
 #include <gtest/gtest.h>
 
+#include "simulation/known_bug.h"
 #include "simulation/trial.h"
 
 namespace lazuli::simulation {
@@ -35,6 +36,22 @@ TEST(Laziness, SoItDoesAfterARestore) {
   EXPECT_EQ(store::counter(trial.stats(), "rollbacks"), 1);
   EXPECT_GT(store::counter(trial.stats(), "trees_sent"), 0);
   EXPECT_LT(store::counter(trial.stats(), "thunks_copied"), 100);
+}
+
+// As on crowded cores. The root drops a recipe that no node has asked for within a second.
+TEST(Laziness, AndThoughTheOtherNodesAreHeldUpAtTheStart) {
+  const Program program =
+      Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/charts/Main.hs", {"rows", "60"});
+  Trial trial(program, 4, 20ms);
+  trial.run_until_answered(kNever, [&] { return trial.root().has_value(); });
+  const size_t root = trial.root().value();
+  for (const size_t other : {1, 2, 3}) trial.network().pause(trial.address((root + other) % 4));
+  trial.network().run_for(1500ms);
+  for (const size_t other : {1, 2, 3}) trial.network().resume(trial.address((root + other) % 4));
+  trial.finish();
+  EXPECT_EQ(trial.answer(), program.evaluate());
+  EXPECT_GT(trial.stats().sparks_stolen(), 0);
+  KNOWN_BUG(EXPECT_LT(store::counter(trial.stats(), "thunks_copied"), 100), "thunks_copied");
 }
 
 // With one node fewer, a host has two of them.

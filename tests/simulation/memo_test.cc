@@ -106,23 +106,22 @@ class MemoOnDisk : public testing::Test {
   void start(const std::string& name, int size, size_t disk_bytes) {
     spdlog::set_level(spdlog::level::off);
     program_.emplace(remembering(name, size));
-    cluster_.emplace(
-        1,
-        ClusterOptions{.settings = {.memory_limit_bytes = 1 << 20,
-                                    .disk_bytes = disk_bytes,
-                                    .snapshots = {.vault = vault_.options(), .interval = interval_},
-                                    .nursery_bytes = 64 << 10,
-                                    .safe_points_per_run = 500},
-                       .slice = 200us},
-        *program_);
+    cluster_.emplace(1,
+                     ClusterOptions{.settings = {.memory_limit_bytes = 1 << 20,
+                                                 .disk_bytes = disk_bytes,
+                                                 .snapshots = snapshots_,
+                                                 .nursery_bytes = 64 << 10,
+                                                 .safe_points_per_run = 500},
+                                    .slice = 200us},
+                     *program_);
     cluster_->submit();
   }
   bool run(const std::function<bool()>& must_stop = {}) {
     return cluster_->run_until_answered(cluster_->network().now() + 1min, must_stop);
   }
 
-  Duration interval_ = 1h;
   ScratchVault vault_;
+  node::SnapshotSettings snapshots_;
   std::optional<Program> program_;
   std::optional<Cluster> cluster_;
 };
@@ -158,7 +157,7 @@ class LayersOnDisk : public MemoOnDisk {
 };
 
 TEST_F(LayersOnDisk, ACallThatIsRestoredFromASnapshotUsesIt) {
-  interval_ = 2ms;
+  snapshots_ = {.vault = vault_.options(), .interval = 2ms};
   start("layers", kWidth, 64 << 20);
   run([&] { return cluster_->snapshots() > 1; });
   ASSERT_GT(machine()->memo().counts().made, 0);
