@@ -17,6 +17,9 @@
 // takes its place, so that the last sound one stays. So it is with one that is on the nodes' disks because
 // their shared folder fails.
 //
+// The check cannot tell what only a garbage cycle between nodes refers to, and a steady heap may never make a
+// census due. So the root begins one after every few snapshots in a row that are not closed.
+//
 // Note [Hindrances]
 // A snapshot is passed over at once only for *damage*, which is evidence that no node will ever load it. Want
 // of room, a keeper that is away, a folder that cannot be read and a host that fails say nothing against it.
@@ -39,6 +42,8 @@ namespace lazuli::policy {
 inline constexpr uint32_t kTroublesOfLoop = 3;
 // What a run from a doubtful snapshot counts for, if `main` needs a value that was lost.
 inline constexpr uint32_t kTroublesOfLack = 2;
+// A census costs a few major collections, and a snapshot about one. See Note [Doubts].
+inline constexpr uint64_t kDoubtsPerCensus = 4;
 
 struct SnapshotCost {
   Duration evaluators{};  // What the slowest node's evaluators lost.

@@ -81,6 +81,8 @@ void Participant::on_order(const wire::Order& order, Time now) {
       return;
     case wire::Order::kCut:
       return cut(order.cut(), now);
+    case wire::Order::kCensus:
+      return host_.pause_for(now, [&] { run_.global_heap.begin_census(); });
     case wire::Order::kPieceTaken:
       --untaken_pieces_;
       return;

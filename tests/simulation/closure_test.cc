@@ -122,6 +122,25 @@ TEST(Closure, ARepairThatDoesNotFitCostsNoStartFromMain) {
   EXPECT_EQ(site.status().stats().restarts(), 0);
 }
 
+// Dropped rings span the nodes, and so refer to the dead one. They are too small to make a census due.
+TEST(Closure, GarbageCyclesDoNotKeepSnapshotsInDoubt) {
+  const Program program = workload("lifetimes", {"rings", "100", "100"});
+  SnapshotSite site(program, {.is_shared = true, .adjust = [](size_t /*node*/, node::Settings& settings) {
+                                settings.snapshots.interval = 20ms;
+                              }});
+  ASSERT_TRUE(site.await_commits(10));
+  site.network().crash(site.address(site.beside_root(1)));
+  ASSERT_TRUE(site.await_commits(3));
+  const Time repaired_at = site.network().now();
+  ASSERT_TRUE(site.await_commits(12));
+  store::Stats stats;
+  store::Progress progress;
+  site.root_job()->director().describe(stats, progress, site.network().now());
+  EXPECT_LT(progress.snapshot_age_seconds(), seconds(site.network().now() - repaired_at));
+  site.finish();
+  EXPECT_EQ(later_runs(site.status().stats()), 0);
+}
+
 // A run that has lost a peer puts no blame on its snapshot.
 TEST(Closure, AReplicaThatDiesIsNoLostPeer) {
   const Program program = hoards(1, 4, 5000, 100'000);

@@ -103,7 +103,7 @@ Time Director::advance(Time now, bool is_running) {
     end_cut("a node has taken too long to write its part", now);
   }
   if (const std::optional<std::string> refusal = std::exchange(answers_->refusal, std::nullopt)) {
-    if (refusal->empty()) on_committed();
+    if (refusal->empty()) on_committed(now);
     end_cut(*refusal, now);
     if (refusal->empty()) fruitless_cuts_ = 0;
   }
@@ -451,13 +451,14 @@ void Director::commit(wire::Gathered gathered, Time now) {
 }
 
 // A commit that failed may have been stored all the same, so its slot stays the next.
-void Director::on_committed() {
+void Director::on_committed(Time now) {
   if (files_.commit(slot_)) announce(tree_.cut().epoch());
   ++commits_;
   heap_bytes_ = offered_heap_bytes_;
   saved_work_ = offered_work_;
-  lacks_values_ = !offered_sound_;
+  unsound_commits_ = offered_sound_ ? 0 : unsound_commits_ + 1;
   if (offered_sound_) sound_work_ = saved_work_;
+  if (!offered_sound_ && unsound_commits_ % policy::kDoubtsPerCensus == 0) gathering_.order_census(now);
   has_moved_ = tree_.cut().epoch() == moving_epoch_;
   lessons_.set_slow_host(has_moved_ ? context_.transport.self().bytes() : "");
   hindered_ = {};
@@ -514,7 +515,7 @@ void Director::describe(store::Stats& stats, store::Progress& progress, Time now
   more["snapshots"] = static_cast<double>(commits_);
   more["snapshot_bytes"] = static_cast<double>(heap_bytes_);
   more["snapshot_seconds"] = seconds(spent_);
-  const Duration sure_work = has_lost_base_ ? 0s : lacks_values_ ? sound_work_ : saved_work_;
+  const Duration sure_work = has_lost_base_ ? 0s : unsound_commits_ > 0 ? sound_work_ : saved_work_;
   progress.set_snapshot_age_seconds(seconds(now - committed_cut_at_ + saved_work_ - sure_work));
   progress.set_parting_seconds(tree_.state() == JobTree::State::kRunning ? seconds(parting_patience(now))
                                                                          : 0);

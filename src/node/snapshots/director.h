@@ -103,7 +103,7 @@ class Director {
   void announce(uint32_t epoch);
   Time rest(Time now);
   void commit(wire::Gathered gathered, Time now);
-  void on_committed();
+  void on_committed(Time now);
   void end_cut(std::string obstacle, Time now);
   [[nodiscard]] Time next_cut() const;
   [[nodiscard]] uint32_t next_epoch() const { return std::max(tree_.cut().epoch(), kLoadingEpoch) + 1; }
@@ -142,7 +142,7 @@ class Director {
   FilesInUse files_;
   bool offered_sound_ = false;
   bool offered_doubtful_ = false;
-  bool lacks_values_ = false;  // The newest that this run has committed does.
+  uint64_t unsound_commits_ = 0;  // In a row, up to this run's newest.
   bool uses_own_disks_ = false;
   bool has_lone_copy_ = false;  // Of some file, though the job has other nodes.
   std::string detour_;          // As in wire::Gathered.

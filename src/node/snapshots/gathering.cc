@@ -122,6 +122,12 @@ void Gathering::order_worker(Time now) {
   for (size_t credit = shelf_.take_credit(); credit > 0; --credit) order_(order, now);
 }
 
+void Gathering::order_census(Time now) {
+  snapshot::wire::Order order;
+  order.set_census(true);
+  order_(order, now);
+}
+
 void Gathering::step(Time now) {
   loading_.step(now);
   if (tree_.cut().epoch() > epoch_) begin_epoch(tree_.cut().epoch());

@@ -42,6 +42,7 @@ class Gathering {
   [[nodiscard]] bool is_cut_wanted() const { return last_wanted_ > epoch_; }
   // The whole tree's answer. It gives each once.
   std::optional<wire::Gathered> take_answer();
+  void order_census(Time now);
   [[nodiscard]] const snapshot::wire::Summary& own_summary() const { return shelf_.summary(); }
 
  private:
