@@ -42,6 +42,22 @@ The tester of bounds, a model, then found five more (`bound-1` to `bound-5`):
 | Refused: versions of unrelated packages used up the tries | A failure goes back to the last push that it is due to |
 | Refused: a file's bound was held against a namesake | The imports of the modules that it leaves out also say whose package is meant |
 
+The tester of pins, a model, found five more. Three are mended, the first only in part:
+
+| How it showed | Fix |
+| --- | --- |
+| Silent: a third module's pin mixed two pushes, if a file of the importing package had been pushed alone (`pins-2` a; `test_a_pin_does_not_mix_two_pushes_under*`) | A job with a pin is also checked for a mixture over all its modules of one package |
+| The 80 modules took 12 s again once another user had a package with a dependency's name (`pins-3`; `Packages.PlansShare*`) | Plans share whose package a push means: 0.7 s. For 30 modules, 18,531 reads became 1,423 |
+| Refused: a pin of a module that was pushed alone, as a mixture with the siblings that it imported (`pins-7`; `test_a_pin_of_a_file_that*`) | Those count as pinned, as they do if a folder was pushed |
+
+**Open.** Each has a test that is expected to fail. The fixes below were weighed but not built, since no tester could have tried them.
+
+| How it shows | Cause | Possible fix |
+| --- | --- | --- |
+| Silent: a third module's pin mixes two pushes, if the halves are imported by two packages, a plain folder or the job (`pins-2` b to d; `test_a_pin_does_not_mix_two_pushes_outside*`) | The check covers what one Cabal package leads to | Check the whole job. Done simply, that also refuses a job in which only the pinned module uses the old half, and pins are the way out of the other refusals |
+| Silent: a copy of the newest version loses its bounds under a lone pushed file, or under another copy (`pins-5`; `test_a_copy_keeps_its_bounds_under_a_lone*`) | `keep_packages_whole` numbers only the files that a pushed package imports directly | Number the others. That must not refuse a job's own files that no package depends on |
+| Refused: the tries run out on a long chain of packages with several releases each, or after a re-export is dropped (`pins-4`; `test_a_plan_is_found_past_a_*`) | The search does not remember that a push has failed, and blames a lost re-export on the whole plan | Try first the pushes that the importer was made with. Those are not recorded for a package that gives it no module |
+
 | Option | Why not |
 | --- | --- |
 | Demand what a new push must meet: the newest push of every package | It refuses a job when a package that gives it no module moves on, though Cabal builds the same code |

@@ -1,6 +1,8 @@
 """An import of a pushed module does not move to another package in silence."""
 
 import pytest
+from known_bugs import known_bug
+from open.stage import setting_up
 
 
 def module_text(module, value):
@@ -544,3 +546,98 @@ def test_a_copy_keeps_its_bounds_under_an_importer_with_no_cabal_file(cluster, p
     push("teas", version="2", Tea=77)
     program(module_text("Pot", "Tea"), "Pot.hs")
     assert "pots.cabal:7: " in cluster.fails(1, "eval", printing("Table"))
+
+
+def test_a_pin_does_not_mix_two_pushes_under_two_pushes_of_the_importer(cluster, push, package, printing, program):
+    push("ciphers", Seal=77, Unseal=77)
+    cluster.ok("push", program(module_text("Mole", "Seal"), "alone/Mole.hs"))
+    push("ciphers", version="2", Seal=2, Unseal=2)
+    push("posts", needs="ciphers", Mail="Seal", Fetch="Unseal")
+    cluster.ok("push", package("posts", needs="ciphers", version="2", Mail="Seal", Fetch="Unseal") / "Fetch.hs")
+    job = printing("Mole", "Mail", "Fetch")
+    assert cluster.ok("eval", job) == "[2,2,2]\n"
+    assert "of two pushes of ciphers" in cluster.fails(1, "eval", "--pin=Mole=1", job)
+    assert cluster.ok("eval", "--pin=Mole=1", "--pin=Unseal=1", job) == "[77,77,77]\n"
+
+
+def test_a_pin_of_a_file_that_was_pushed_alone_brings_its_siblings(cluster, push, package, printing):
+    push("organs", Bellows=1, Flue=0, Pedal=0)
+    push("chapels", needs="organs", Hymn="Flue", Psalm="Pedal")
+    folder = package("organs", Bellows=2, Flue="Bellows", Pedal=7)
+    for file in ("Flue.hs", "Bellows.hs", "Pedal.hs"):
+        cluster.ok("push", folder / file)
+    assert cluster.ok("eval", "--pin=Flue=2", printing("Hymn", "Psalm")) == "[1,7]\n"
+
+
+@known_bug("each package's modules are checked for a mixture, but not the whole job's")
+@pytest.mark.parametrize("importers", ["Packages", "Folder", "Job"])
+def test_a_pin_does_not_mix_two_pushes_outside_one_package(cluster, push, printing, program, importers):
+    pack, unpack, old, packer, unpacker = (
+        importers + name for name in ("Pack", "Unpack", "Old", "Packer", "Unpacker"))
+    with setting_up():
+        push(f"zips{importers}", **{pack: 77, unpack: 77})
+        cluster.ok("push", program(module_text(old, pack), f"alone/{old}.hs"))
+        push(f"zips{importers}", version="2", **{pack: 2, unpack: 2})
+        for importer, module in ((packer, pack), (unpacker, unpack)):
+            if importers == "Packages":
+                push(importer, needs=f"zips{importers}", **{importer: module})
+            elif importers == "Folder":
+                folder = program(module_text(importer, module), f"plain/{importer}.hs").parent
+        if importers == "Folder":
+            cluster.ok("push", folder)
+        job = printing(old, pack, unpack) if importers == "Job" else printing(old, packer, unpacker)
+        assert cluster.ok("eval", job) == "[2,2,2]\n"
+    assert "of two pushes" in cluster.fails(1, "eval", f"--pin={old}=1", job)
+
+
+@known_bug("only a file that a pushed package imports directly is judged as the version that it copies")
+@pytest.mark.parametrize("importer", ["File", "Copy"])
+def test_a_copy_keeps_its_bounds_under_a_lone_file_or_another_copy(cluster, push, printing, program, importer):
+    bean, brew, cup, tray = (importer + name for name in ("Bean", "Brew", "Cup", "Tray"))
+    with setting_up():
+        push(bean, **{bean: 1})
+        push(brew, needs=f"{bean} <2", **{brew: bean})
+        if importer == "File":
+            cluster.ok("push", program(module_text(tray, brew), f"alone/{tray}.hs"))
+        else:
+            cluster.ok("push", program(module_text(cup, brew), f"cups/{cup}.hs").parent)
+            cluster.ok("push", program(module_text(tray, cup), f"trays/{tray}.hs").parent)
+        push(bean, version="2", **{bean: 77})
+        assert f"{brew}.cabal:7: " in cluster.fails(1, "eval", printing(tray))
+    program(module_text(brew, bean), f"{brew}.hs")
+    program(module_text(cup, brew), f"{cup}.hs")
+    assert f"{brew}.cabal:7: " in cluster.fails(1, "eval", printing(tray))
+
+
+@known_bug("the search for a plan does not remember that a push has failed")
+def test_a_plan_is_found_past_a_long_chain_of_releases(cluster, push, printing):
+    links = [f"link{i}x" for i in range(7)]
+    with setting_up():
+        push(links[0], Link0=0)
+        for version, bound in (("1", ""), ("2.1", ">=2"), ("2.2", ">=2"), ("2.3", ">=2"), ("2.4", ">=2")):
+            for i in range(1, len(links)):
+                push(links[i], version=version, needs=f"{links[i - 1]} {bound}", **{f"Link{i}": 0})
+            if version == "1":
+                push("winds", Wind=1)
+                push("ships", needs=f"{links[-1]}, winds, {links[0]} <2", Ship="Wind")
+                push(links[0], version="2", Link0=0)
+        assert cluster.ok("eval", printing("Ship")) == "[1]\n"
+        push("winds", Wind=2)
+    assert cluster.ok("eval", printing("Ship")) == "[2]\n"
+
+
+@known_bug("the search for a plan blames a lost re-export on every package")
+def test_a_plan_is_found_past_a_dropped_reexport(cluster, push, printing):
+    tiles = [f"tile{i}x" for i in range(5)]
+    with setting_up():
+        push("clays", Clay=1)
+        push("bricks", needs="clays", fields="reexported-modules: Clay", Brick=0)
+        push("rains", Rain=1)
+        push("roofs", needs=f"bricks, {', '.join(tiles)}, rains", Roof="Clay", Gutter="Rain")
+        push("bricks", version="2", needs="clays", Brick=0)
+        for version in "1234":
+            for tile in tiles:
+                push(tile, version=version, **{tile.title(): 0})
+        assert cluster.ok("eval", printing("Roof", "Gutter")) == "[1,1]\n"
+        push("rains", Rain=2)
+    assert cluster.ok("eval", printing("Roof", "Gutter")) == "[1,2]\n"

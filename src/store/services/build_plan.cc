@@ -83,6 +83,12 @@ class BuildPlans::Search {
     return obstacle_;
   }
 
+  std::optional<std::string> mixture() && {
+    follow_imports();
+    std::erase_if(taken_, [&](const auto& entry) { return plans_.modules_.at(entry.first)->version() == 0; });
+    return is_of_one_time() ? std::nullopt : obstacle_;
+  }
+
  private:
   using Pushes = std::vector<const ModuleRecord*>;
   using Culprits = std::set<size_t>;  // The places in the plan of the pushes that a failure is due to.
@@ -170,7 +176,8 @@ class BuildPlans::Search {
 
   // Whose package the name means in the asker's `build-depends`, or nothing if that is not known.
   const std::optional<std::string>& owner_meant(const ModuleRecord& asker, const std::string& package) {
-    const auto [entry, is_new] = owners_.try_emplace({asker.package(), package});
+    Owners& owners = asker.package().empty() ? owners_ : plans_.owners_;
+    const auto [entry, is_new] = owners.try_emplace({asker.package(), asker.source().version(), package});
     if (!is_new) return entry->second;
     for (const ModuleRecord* import : direct_imports(asker)) {
       if (import->cabal().name() == package) return entry->second = owner_of(*import);
@@ -258,17 +265,28 @@ class BuildPlans::Search {
     });
   }
 
-  // The same, for pushes of one file: each module must be what its package had at the latest of them.
+  // A pinned module brings the versions of its siblings that it imported, whichever pushes those were of.
+  bool is_pinned_with_a_sibling(const ModuleRecord& module) {
+    return is_pinned(module) || std::ranges::any_of(plans_.pinned_, [&](const std::string& name) {
+             const ModuleRecord& pinned = plans_.load(name, plans_.modules_.at(name)->version());
+             if (!is_of_package(pinned, owner_of(module), module.cabal().name())) return false;
+             const ModuleRecord* import = import_of(pinned, module.source().module());
+             return import != nullptr && import->source().version() == module.source().version();
+           });
+  }
+
+  // As has_its_modules, for pushes of one file: each module must be what its package had at the latest of
+  // them.
   bool is_of_one_time() {
     std::map<std::string, const ModuleRecord*> latest;
     for (const auto& [name, module] : taken_) {
-      if (module->cabal().name().empty() || is_pinned(*module)) continue;
+      if (module->cabal().name().empty() || is_pinned_with_a_sibling(*module)) continue;
       const ModuleRecord*& entry = latest[seal_of(owner_of(*module), module->cabal().name())];
       if (entry == nullptr || entry->source().version() < module->source().version()) entry = module;
     }
     for (const auto& [name, module] : taken_) {
       const std::string& package = module->cabal().name();
-      if (package.empty() || is_pinned(*module)) continue;
+      if (package.empty() || is_pinned_with_a_sibling(*module)) continue;
       const ModuleRecord& last = *latest.at(seal_of(owner_of(*module), package));
       if (last.source().version() == module->source().version()) continue;
       const std::optional<uint64_t> then =
@@ -433,7 +451,7 @@ class BuildPlans::Search {
   std::map<std::string, std::set<std::string>> imported_by_;  // For all that the importers lead to.
   std::map<std::string, Pushes> kept_;                        // By package.
   std::map<std::string, const ModuleRecord*> taken_;          // Those of them that are not the user's own.
-  std::map<std::pair<std::string, std::string>, std::optional<std::string>> owners_;  // By push and package.
+  Owners owners_;                                             // For a push that is being made.
   Pushes plan_;
   int tries_ = 0;
   std::optional<std::string> obstacle_;
@@ -441,6 +459,10 @@ class BuildPlans::Search {
 
 std::optional<std::string> BuildPlans::obstacle(const std::vector<ModuleRecord>& importers) {
   return Search(*this, importers).obstacle();
+}
+
+std::optional<std::string> BuildPlans::mixture(const std::vector<ModuleRecord>& importers) {
+  return Search(*this, importers).mixture();
 }
 
 const ModuleRecord& BuildPlans::load(const std::string& name, uint64_t version) {

@@ -13,6 +13,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "store/services/module_records.h"
@@ -43,9 +44,13 @@ class BuildPlans {
   // What stands in the way of a plan, for a message. The importers are of one push with a Cabal file. If that
   // is only now being made, they have no recorded imports.
   std::optional<std::string> obstacle(const std::vector<ModuleRecord>& importers);
+  // Likewise, but only whether they lead to halves of two pushes. They may be of several pushes of a package.
+  std::optional<std::string> mixture(const std::vector<ModuleRecord>& importers);
 
  private:
   class Search;
+  // By a push's hash and version, and a name in its `build-depends`.
+  using Owners = std::map<std::tuple<std::string, uint64_t, std::string>, std::optional<std::string>>;
 
   const ModuleRecord& load(const std::string& name, uint64_t version);
   // As last_version_in.
@@ -64,6 +69,7 @@ class BuildPlans {
   std::map<std::string, std::vector<const ModuleRecord*>> histories_;
   std::map<std::pair<std::string, std::string>, std::optional<uint64_t>> last_versions_;
   std::map<std::string, std::vector<ModuleRecord>> namesakes_;
+  Owners owners_;
 };
 
 }  // namespace lazuli::store

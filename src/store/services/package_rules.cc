@@ -62,6 +62,13 @@ void check_library_name(const ModuleRecord& importer, const std::string& name, b
   }
 }
 
+void refuse_for(const std::optional<std::string>& obstacle, const std::vector<ModuleRecord>& importers) {
+  if (!obstacle) return;
+  std::string pins;
+  for (const ModuleRecord& importer : importers) pins += " --pin " + describe(importer.source());
+  reject("{}: add{}, or push versions that agree", *obstacle, pins);
+}
+
 }  // namespace
 
 void PackageRules::check_program(const Program& program, int own_sources, const PinDemands& demands) {
@@ -185,13 +192,18 @@ void PackageRules::check_plans(const Importers& importers, const Sources& module
     if (demand.is_named && modules.contains(name)) pinned.insert(name);
   }
   BuildPlans plans(records_, modules, std::move(pinned));
+  std::map<std::string, std::vector<ModuleRecord>> packages;
   for (const auto& [push, records] : importers) {
-    if (records.front().cabal().name().empty()) continue;
-    if (const std::optional<std::string> obstacle = plans.obstacle(records)) {
-      std::string pins;
-      for (const ModuleRecord& record : records) pins += " --pin " + describe(record.source());
-      reject("{}: add{}, or push versions that agree", *obstacle, pins);
-    }
+    const ModuleRecord& first = records.front();
+    if (first.cabal().name().empty()) continue;
+    refuse_for(plans.obstacle(records), records);
+    std::vector<ModuleRecord>& package = packages[seal_of(first.version().owner(), first.cabal().name())];
+    package.insert(package.end(), records.begin(), records.end());
+  }
+  // Only a pin sets a module back. It may do so under one push of a package, and not under another.
+  if (demands.empty()) return;
+  for (const auto& [seal, records] : packages) {
+    if (records.front().package() != records.back().package()) refuse_for(plans.mixture(records), records);
   }
 }
 

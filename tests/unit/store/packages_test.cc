@@ -37,31 +37,53 @@ TEST(Packages, AnImportReadsAFewRecordsForEachModuleHoweverOftenItWasPushed) {
     EXPECT_EQ(resolved.sources(i).text(), std::to_string(kPushes));
 }
 
-TEST(Packages, ThePlansOfModulesThatWerePushedOneByOneShareTheirReads) {
-  constexpr uint64_t kModules = 30;
-  World world;
+constexpr uint64_t kChain = 30;
+
+// For a job that imports a chain of modules, each of which was pushed alone, after an edit of the first.
+uint64_t reads_for_chain(World& world, const CabalFile& needs, int rounds) {
   Session& session = *world.admin().session;
   const auto name = [](uint64_t i) { return fmt::format("M{}", i); };
   const auto push_alone = [&](uint64_t module, const std::string& text) {
     Program file;
     *file.add_sources() = source_of(name(module), text);
     if (module > 0) file.mutable_sources(0)->add_imports(name(module - 1));
-    CabalFile cabal;
+    CabalFile cabal = needs;
     cabal.set_name("chain");
-    for (uint64_t i = 0; i < kModules; ++i) {
+    for (uint64_t i = 0; i < kChain; ++i) {
       if (i != module) cabal.add_left_out(name(i));
     }
     world.run(world.admin(), session.push(file, "", false, cabal));
   };
-  for (uint64_t i = 0; i < kModules; ++i) push_alone(i, "old");
+  for (int round = 0; round < rounds; ++round) {
+    for (uint64_t i = 0; i < kChain; ++i) push_alone(i, std::to_string(round));
+  }
   push_alone(0, "new");
   world.network.run_for(10s);
   Program program = Toy{}.submission().program;
-  program.mutable_sources(0)->add_imports(name(kModules - 1));
+  program.mutable_sources(0)->add_imports(name(kChain - 1));
 
   const uint64_t before = reads_of(world);
-  EXPECT_EQ(world.run(world.admin(), session.resolve(program, {}, nullptr)).sources_size(), kModules + 1);
-  EXPECT_LT(reads_of(world) - before, 50 * kModules);
+  EXPECT_EQ(world.run(world.admin(), session.resolve(program, {}, nullptr)).sources_size(), kChain + 1);
+  return reads_of(world) - before;
+}
+
+TEST(Packages, ThePlansOfModulesThatWerePushedOneByOneShareTheirReads) {
+  World world;
+  EXPECT_LT(reads_for_chain(world, {}, 1), 50 * kChain);
+}
+
+TEST(Packages, PlansShareWhichOfTwoNamesakesAPushMeans) {
+  DataWorld world{1, 0};
+  for (const World::User& user : {world.admin(), world.connect(world.add_user("carol"))}) {
+    Program package;
+    *package.add_sources() = source_of("Of" + user.name, "text");
+    CabalFile cabal;
+    cabal.set_name("utils");
+    world.run(user, user.session->push(package, user.name, true, cabal));
+  }
+  CabalFile cabal;
+  cabal.add_needs("utils");
+  EXPECT_LT(reads_for_chain(world, cabal, 2), 100 * kChain);
 }
 
 using testing::HasSubstr;
