@@ -428,6 +428,8 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [`push PKG/src` lost the package's options](bug-folder-inside-a-package.md)
 - [After a restore, a repeat did not mend a job that had failed for want of its input](bug-repeat-after-a-lost-input.md)
 - [After a restore, an array's unread elements come one a round trip](bug-restored-elements.md)
+- [After a repaired death, garbage kept every snapshot in doubt](bug-garbage-kept-snapshots-in-doubt.md)
+- [After a restore, the results of small sparks come one a round trip](bug-restored-results.md)
 
 ## Targets
 

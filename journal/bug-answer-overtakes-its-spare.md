@@ -10,4 +10,5 @@ Found by `Tables.AFullMakerRepairsALostShard`, once a change to the store had mo
 
 **Test.** `Tables.EvenOneWhoseSpareWasStillOnItsWay`.
 
-**Cost.** A round trip for each exchange, and the time that its last spare takes. See [the timings](costs-of-0.5.0.md).
+**Cost.** A round trip for each exchange, and the time that its last spare takes. A tester, a model, saw hundreds of small rounds take 30 to 50% longer. On four nodes of 16 MiB, a `regroup` started again
+without sparks in 12 runs of 25, against 4 of 24 before, perhaps since targets that wait keep their results. See also [the timings](costs-of-0.5.0.md).

@@ -15,3 +15,5 @@ The shared folder of snapshots is not touched. The second step stays, for tasks 
 
 **What failed.** A shell around each `lazuli node`, which passed signals on and removed the allocation's folder. Where machines share `TMPDIR`, the first to end took the others' along (seen by the restores' tester, a model).
 And the scripts of admin-6 and admin-10 could no longer find the task.
+Then a folder named after the machine, which a second start shared and removed. A link or a file that `--data` named went too (pins-1, found by a tester, a model). The name is now random, and only an empty folder goes.
+`test_a_temporary_node_removes_only_the_folder_that_it_made` tests that.

@@ -3,10 +3,12 @@
 #include <ifaddrs.h>
 #include <netinet/in.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <climits>
 #include <csignal>
 #include <mutex>
+#include <random>
 #include <set>
 #include <thread>
 
@@ -280,15 +282,16 @@ void run_nodes(const MemberOptions& options) {
   supervise(nodes);
 }
 
-// Other machines may share the folder that is given.
+// Others may share the folder that is given. Its own is only named here, since the disk may be full.
 void run_machine(const MemberOptions& options) {
   if (!options.is_temporary) return run_nodes(options);
   MemberOptions own = options;
-  own.data_dir = fs::path(options.data_dir) / ("machine-" + options.name);
+  std::random_device random;
+  own.data_dir = fs::path(options.data_dir) / fmt::format("machine-{:08x}{:08x}", random(), random());
   const absl::Cleanup removal = [&] {
     std::error_code ignored;
     fs::remove_all(own.data_dir, ignored);
-    fs::remove(options.data_dir, ignored);
+    rmdir(options.data_dir.c_str());
   };
   run_nodes(own);
 }
@@ -324,11 +327,10 @@ void add_server_commands(CLI::App& app) {
   node.parser.add_flag("--preemptible", node.options->is_preemptible,
                        "This machine may be taken away, so prefer others as roots");
   node.parser.add_flag("--temporary", node.options->is_temporary,
-                       "Keep data in a folder of this machine's within --data, and remove it at the end");
+                       "Keep data in a new folder within --data, and remove it at the end");
   node.parser.add_flag("--single", node.options->single, "Be one node, in this process")
       ->excludes(count)
-      ->excludes("--metrics")
-      ->excludes("--temporary");
+      ->excludes("--metrics");
   node.parser.add_option("--region", node.options->region, "The NUMA region to keep to")->group("");
   node.parser.add_option("--machine-data", node.options->machine_dir, "Its supervisor's --data")->group("");
   node.parser.add_option("--metrics-file", node.options->metrics_file, "Written once a second")->group("");

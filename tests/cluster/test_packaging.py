@@ -139,3 +139,18 @@ def test_scancel_drains_a_node_and_leaves_only_the_shared_snapshots(
     assert [path.name for path in tmp_path.glob("lazuli-7/**")] == ["lazuli-7", "1"] * shares_tmpdir
     assert kept.exists()
     assert (tmp_path / "status").read_text() == "0\n" and "draining" in (tmp_path / "log").read_text()
+
+
+@pytest.mark.parametrize("layout", ["--nodes=1", "--single"])
+def test_a_temporary_node_removes_only_the_folder_that_it_made(make_cluster, tmp_path, layout):
+    cluster = make_cluster(1)
+    (tmp_path / "scratch/machine-spot").mkdir(parents=True)
+    (link := tmp_path / "link").symlink_to("scratch")
+    node = subprocess.Popen([LAZULI, "node", "--cluster", cluster.folder, "--temporary", "--data", link, "--name=spot",
+                             "--threads=1", "--node-memory=256M", layout])
+    try:
+        wait_for(lambda: "spot" in cluster.ok("cluster", "nodes"), "the node")
+    finally:
+        node.terminate()
+    assert node.wait(TIMEOUT_SECONDS) == 0
+    assert os.listdir(link) == ["machine-spot"]

@@ -106,6 +106,14 @@ TEST_F(Spilling, SoDoThoseOfAJobThatHasMadeParcels) {
   EXPECT_LT(counter("spilled_bytes"), 15'000 * 20'000);
 }
 
+TEST_F(Spilling, AlsoIfItHasDepositedALittle) {
+  slice_ = 5us;
+  start(2, 4400 << 10, {"rings", "30000", "15"});
+  expect_right_answer();
+  EXPECT_GT(counter("deposited_bytes"), 0);
+  EXPECT_LT(counter("spilled_bytes"), 15'000 * 20'000);
+}
+
 // The tables of the bales that other nodes keep are such a reason.
 TEST_F(Spilling, AndYetItsBalesGrowBeforeTheirTablesFillItsNode) {
   slice_ = 5us;

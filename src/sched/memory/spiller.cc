@@ -70,11 +70,10 @@ machine::BalingPlan Spiller::plan(size_t used_bytes, size_t spare_bytes) {
   const uint64_t scanned = counters.scanned_bytes - std::exchange(scanned_bytes_, counters.scanned_bytes);
   const uint64_t fetched = counters.fetched_bytes - std::exchange(fetched_bytes_, counters.fetched_bytes);
   const size_t limit_bytes = machine_.heap().limit_bytes();
-  // Larger bales would not shrink the tables of parcels. They would those of all that other nodes keep.
-  const bool is_all_here = global_heap_.counters().deposited_bytes == 0;
-  const size_t plain_table_bytes = has_made_parcels_ && is_all_here
-                                       ? bales.cellar().disk_bytes() / bale_bytes_ * kTableBytesPerBale
-                                       : SIZE_MAX;
+  // Larger bales would not shrink the tables of parcels. Deposits may have gone in bales of the least size.
+  const size_t plain_bales =
+      bales.cellar().disk_bytes() / bale_bytes_ + global_heap_.counters().deposited_bytes / kLeastBytes;
+  const size_t plain_table_bytes = has_made_parcels_ ? plain_bales * kTableBytesPerBale : SIZE_MAX;
   const bool is_dear = std::min(bales.table_bytes(), plain_table_bytes) > limit_bytes / 8;
   const size_t most_bytes =
       std::clamp(limit_bytes / kLimitParts, kLeastBytes, is_dear ? kMostBytes : kUsualBytes);
