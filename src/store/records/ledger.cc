@@ -89,8 +89,10 @@ Future<Disk::Result> Ledger::set_note(DiskNote note) {
   return write_note();
 }
 
-void Ledger::attest(const std::string& mark) {
-  if (is_later_mark(mark, note_.attested_mark())) note_.set_attested_mark(mark);
+bool Ledger::attest(const std::string& mark) {
+  if (!is_later_mark(mark, note_.attested_mark())) return false;
+  note_.set_attested_mark(mark);
+  return true;
 }
 
 Future<Disk::Result> Ledger::write_note() {

@@ -127,8 +127,8 @@ class Ledger {
   [[nodiscard]] const DiskNote& note() const { return note_; }
   Future<Disk::Result> set_note(DiskNote note);
   Future<Disk::Result> write_note();
-  // See Note [Histories]. It goes to the disk with the next write.
-  void attest(const std::string& mark);
+  // See Note [Histories]. Returns whether that changes the note, which goes to the disk with the next write.
+  bool attest(const std::string& mark);
 
   // For when the replica may have forgotten something, though its disk is sound.
   void begin_life();

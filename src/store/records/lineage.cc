@@ -14,7 +14,7 @@ constexpr size_t kPageRecords = 4096;
 constexpr uint64_t kConfirmedRank = 1;
 constexpr std::string_view kDoubtMessage = "a replica's folder is an old copy, and has not been judged yet";
 
-// The rest of another history only adds jobs and their results.
+// The rest of another history only adds jobs and their outcomes.
 bool can_overwrite(Kind kind) {
   return kind == Kind::kData || kind == Kind::kModule || kind == Kind::kDecision || kind == Kind::kUser ||
          kind == Kind::kTombstone;
@@ -59,7 +59,10 @@ void Lineage::require_judged(const std::string& mark) {
 Task<> Lineage::judge(size_t replica, std::string mark) {
   if (!is_in_doubt(mark)) co_return;
   if (!co_await is_abandoned(replica)) {
-    trial_.passed.insert(std::move(mark));
+    trial_.passed.insert(mark);
+    // The copy may reach it much later, and a restart before then would bring the folder into doubt again.
+    std::vector<Record> records(1, make_record(mark, kConfirmedRank, {}));
+    co_await succeeds(ledger_.store(std::move(records)));
     co_return;
   }
   spdlog::warn(
@@ -92,8 +95,7 @@ Task<Lineage::Summaries> Lineage::lacked_by(size_t replica, Summaries summaries)
 }
 
 Task<bool> Lineage::is_abandoned(size_t replica) {
-  const DiskNote& note = ledger_.note();
-  if (note.is_vouched_for() || (note.past() == DiskNote::REFILLING && note.birth() != 0)) co_return false;
+  if (ledger_.note().is_vouched_for()) co_return false;
   if (!trial_.news.at(replica)) {
     // Later ones have come from the peers.
     std::erase_if(trial_.news.at(replica).emplace(ledger_.scan("")), [this](const Record& summary) {

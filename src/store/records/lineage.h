@@ -13,14 +13,13 @@
 // nor takes until it has been judged:
 //
 //     the operator has vouched for it (kinship.h)     it merges
-//     it began empty, and is still refilling          it merges
 //     it has nothing that this peer lacks             it merges
 //     the third replica does not answer               it waits
 //     a peer attests no later mark                    it merges
 //     it has nothing that both peers lack             it merges
 //     otherwise                                       it is set aside, and begins empty
 //
-// Only names, versions, users and deletions count for that.
+// Only names, versions, users and deletions count for that. A folder that merges stores the mark first.
 //
 // To hold a mark proves nothing, since it may have been copied from the one old disk. A replica *attests* one
 // in its note if it took part in confirming it, or has since merged from both peers. So a folder that both

@@ -138,8 +138,8 @@ void Merger::note_pull(size_t replica, bool complete) {
   if (is_whole()) {
     debts_.clear();
     const auto [first, second] = peers_.others();
-    if (sources_.at(first).whole_mark == sources_.at(second).whole_mark)
-      ledger_.attest(sources_.at(first).whole_mark);
+    const std::string& mark = sources_.at(first).whole_mark;
+    if (mark == sources_.at(second).whole_mark && ledger_.attest(mark)) ledger_.write_note();
     ledger_.on_merged();
     loss_alarm_.on_merged();
   }

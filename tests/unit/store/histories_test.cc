@@ -54,6 +54,35 @@ class Histories : public testing::Test {
     EXPECT_EQ(listed(), acknowledged);
     EXPECT_EQ(world.result(job), Toy().output());
   }
+  // Replica 0 takes a write while it is still catching up. Then all are killed, and it returns with one peer.
+  void interrupt_refill(const MemoryTable& folder, bool (Request::*withheld)() const) {
+    tap_requests(world, [withheld](const net::Address&, const net::Message&, const Request& request) {
+      return !(request.*withheld)();
+    });
+    put_back(0, folder);
+    for (size_t replica = 0; replica < kReplicas; ++replica) world.store.kill(replica);
+    merge_into(world.store.disk(0).table(), tombstone(Hash::of("a write that was under way")));
+    world.network.set_tap(nullptr);
+    for (const size_t replica : {0, 1}) world.store.start(replica);
+    world.network.run_for(5s);
+  }
+  // Replica 1 is replaced while no node is up, and restarts so long after it has merged.
+  void replace_and_put_back(Duration idle, const MemoryTable& backup) {
+    world.network.crash(DataWorld::node_address(0));
+    world.network.run_for(1min);
+    world.store.kill(1);
+    world.store.disk(1).table() = {};
+    world.store.start(1);
+    ASSERT_TRUE(
+        world.network.run_until([&] { return world.store.replica(1).merged(); }, world.network.now() + 1min));
+    world.network.run_for(idle);
+    for (const size_t replica : {0, 1}) world.store.kill(replica);
+    world.store.start(1);
+    world.network.run_for(2s);
+    world.store.disk(0).table() = backup;
+    world.store.start(0);
+    world.network.run_for(10s);
+  }
 
   DataWorld world{1, 1};
   Hash job;
@@ -131,6 +160,34 @@ TEST_F(Histories, AReplicaThatWasReplacedSinceTheRestoreKeepsOneOutToo) {
   expect_whole(acknowledged);
 }
 
+TEST_F(Histories, SoDoesOneThatHasWrittenNothingSince) {
+  const Backups tuesday = abandon();
+  const Contents acknowledged = put_all("wednesday");
+  replace_and_put_back(500ms, tuesday[0]);  // Before the roster writes the note.
+  EXPECT_EQ(listed(), acknowledged);
+}
+
+TEST_F(Histories, SoDoesOneThatStopsJustAsItHasMerged) {
+  const Backups tuesday = abandon();
+  const Contents acknowledged = put_all("wednesday");
+  replace_and_put_back(0s, tuesday[0]);
+  KNOWN_BUG(EXPECT_EQ(listed(), acknowledged), "tuesday");
+}
+
+TEST_F(Histories, ABackupThatWasMadeDuringARefillChangesNothing) {
+  world.put("first", "monday");
+  const Backups monday = back_up();
+  put_all("tuesday");
+  world.store.kill(2);
+  put_back(0, {});
+  const Backups tuesday = back_up();
+  world.store.start(2);
+  restore(monday);
+  const Contents acknowledged = put_all("wednesday");
+  put_back(0, tuesday[0]);
+  EXPECT_EQ(listed(), acknowledged);
+}
+
 TEST_F(Histories, ABackupChangesNothingThoughADiskWasFullSinceTheRestore) {
   world.put("first", "monday");
   const Backups monday = back_up();
@@ -160,6 +217,21 @@ TEST_F(Histories, ABackupThatOnlyAddsJobsBringsTheirResultsBack) {
   restore(monday);
   put_back(0, tuesday[0]);
   expect_whole(acknowledged);
+}
+
+TEST_F(Histories, AnAbandonedCancellationEndsNoJob) {
+  world.put("first", "monday");
+  job = world.submit({.run_ms = 600'000});
+  const Backups monday = back_up();
+  world.run(world.admin(), world.admin().session->cancel(job));
+  const Backups tuesday = back_up();
+  world.network.crash(DataWorld::node_address(0));
+  restore(monday);
+  world.start_node(0);
+  world.network.run_for(5s);
+  ASSERT_NE(world.status(job).state(), CANCELLED);
+  put_back(0, tuesday[0]);
+  KNOWN_BUG(EXPECT_NE(world.status(job).state(), CANCELLED), "CANCELLED");
 }
 
 TEST_F(Histories, AllThreeCanGoBackToAnAbandonedOne) {
@@ -198,16 +270,25 @@ TEST_F(Histories, BackupsFromBothSidesOfARestartRestoreInAnyOrder) {
 TEST_F(Histories, ANewDiskThatHasNotCopiedTheMarkYetNeedsOnlyOnePeer) {
   world.put("first", "monday");
   world.network.run_for(1s);
-  tap_requests(world, [](const net::Address&, const net::Message&, const Request& request) {
-    return !request.has_copy();
-  });
-  put_back(0, {});
-  for (size_t replica = 0; replica < kReplicas; ++replica) world.store.kill(replica);
-  merge_into(world.store.disk(0).table(), tombstone(Hash::of("a write that was under way")));
-  world.network.set_tap(nullptr);
-  for (const size_t replica : {0, 1}) world.store.start(replica);
-  world.network.run_for(5s);
+  interrupt_refill({}, &Request::has_copy);
   EXPECT_EQ(world.finish(world.submit({})), Toy().output());
+}
+
+TEST_F(Histories, SoDoesABackupOfThisHistory) {
+  world.put("first", "monday");
+  const Backups monday = back_up();
+  world.restart_all();
+  world.network.run_for(1s);
+  interrupt_refill(monday[0], &Request::has_copy);
+  ASSERT_TRUE(world.store.replica(0).serving());
+  EXPECT_EQ(world.finish(world.submit({})), Toy().output());
+}
+
+TEST_F(Histories, SoDoesAFolderThatTookAWriteBeforeItMetAPeer) {
+  world.put("first", "monday");
+  world.network.run_for(1s);
+  interrupt_refill({}, &Request::has_merge);
+  KNOWN_BUG(EXPECT_TRUE(world.store.replica(0).serving()), "serving");
 }
 
 TEST_F(Histories, NoCrashMakesASoundFolderSeemOld) {
