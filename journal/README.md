@@ -430,6 +430,7 @@ One entry for each bug, with its cases. [The costs of correctness](costs-of-corr
 - [After a restore, an array's unread elements come one a round trip](bug-restored-elements.md)
 - [After a repaired death, garbage kept every snapshot in doubt](bug-garbage-kept-snapshots-in-doubt.md)
 - [After a restore, the results of small sparks come one a round trip](bug-restored-results.md)
+- [With no fault, one seed in 100,000 finishes an expensive thunk twice](bug-overrun-without-a-home.md)
 
 ## Targets
 

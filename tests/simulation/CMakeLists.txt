@@ -15,6 +15,10 @@ add_test(NAME simulation COMMAND simulate --seeds 600)
 add_test(NAME simulation_idioms COMMAND simulate --seeds 360 --shapes idioms)
 # A major collection comes while the task for a request waits for a claim on its very goal.
 add_test(NAME simulation_claimed_goals COMMAND simulate --first 41000310 --seeds 2 --shapes idioms)
+# A known bug, which must show: one node finds no home for a thunk that overruns, and finishes it too.
+add_test(NAME simulation_overrun_without_a_home COMMAND simulate --first 62079544 --seeds 1)
+set_tests_properties(simulation_overrun_without_a_home PROPERTIES PASS_REGULAR_EXPRESSION
+                                                                  "'once costly' was logged twice")
 add_test(NAME simulation_rollbacks COMMAND simulate --seeds 300 --faults rollbacks)
 add_test(NAME simulation_rollbacks_and_faults COMMAND simulate --seeds 300 --faults rollbacks-and-any)
 add_test(NAME simulation_rollbacks_of_idioms COMMAND simulate --seeds 120 --faults rollbacks --shapes idioms)
