@@ -1,5 +1,7 @@
 # What the code assumes of its libraries and the kernel
 
+**Status:** a record of findings, from the commits that it names or from its time.
+
 ## The problem
 
 The tests run the libraries on their good days. A wrong belief about one shows only when a disk, a pipe or a configuration

@@ -1,5 +1,7 @@
 # The baseline
 
+**Status:** a record of findings, from the commits that it names or from its time.
+
 Commit `9a15034` has the tag `baseline`. It is the first that I ran end to end with the optimiser on. A commit a few
 minutes older already ran a job on a cluster, but with unoptimised code, and beating that would have shown nothing.
 

@@ -1,5 +1,7 @@
 # Copying cheap thunks
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** Sparks that filled a shared lazy trie or table ran slower on eight nodes than on one, and an endless memo trie never ended.
 Each entry was a wait, or else the home expanded the structure ahead of its readers, into millions of placeholders.
 

@@ -1,5 +1,7 @@
 # Checking the promises from outside
 
+**Status:** in use. The manual has the present details.
+
 ## The problem
 
 The simulators and the first tests with real processes were written with the code, and so share its blind spots. They all

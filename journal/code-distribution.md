@@ -1,5 +1,7 @@
 # Getting code to the nodes
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** Nodes start with no code. When a job spreads, a thousand may need the same blocks in the same second, no process
 may send more than eight copies, and a packet must not wait for code more than one round trip.
 

@@ -1,5 +1,7 @@
 # Code generation
 
+**Status:** in use. The manual has the present details.
+
 All figures are from a 32-core AMD EPYC (Zen 4) virtual machine that other work shared, often at a load of 30 to 400,
 and that has no hardware counters. The first comparisons, the best of five runs each, moved by 20% between repeats and
 were useless. What worked was to run all the variants of a program **at the same time on one core** and compare their

@@ -1,5 +1,7 @@
 # What peers cost the collector
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** On eight machines `multiplier`, `kalah`, `cayley` and others spent 4 to 20 times as long collecting as on one, for the same
 allocation, and made 50 to 200 major collections instead of 3.
 

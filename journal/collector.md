@@ -1,5 +1,7 @@
 # Tuning the local collector
 
+**Status:** partly in use.
+
 This is about one thread, and an old space that was copied whole. `parallel-collector.md` and [large-heaps.md](large-heaps.md) have what changed since.
 
 Once the optimiser worked, collection was a quarter of the time of prover and schedules, and 30 to 45% for connect,

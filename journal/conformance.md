@@ -1,5 +1,7 @@
 # Checking the library against GHC by machine
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** Five wrong fixities and a dozen strict functions were found by reading. Hand-written tests had missed them.
 
 GHC's own answers are recorded, so the check needs no GHC. Template Haskell gives each name's fixity and type. From the type, a

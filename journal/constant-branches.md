@@ -1,5 +1,7 @@
 # Branches that become constant
 
+**Status:** in use. The manual has the present details.
+
 `cost e = sum (map f (budget e))`, where `budget` chooses between two ranges, took 4 s against GHC's 0.01. Once the list is known to be needed, the sum becomes a join point, and each branch a call of it on a
 constant. That is after the last float that may move lists, so `constant_branches.cc` is a pass of its own, and moves only branches that give a scalar. Of sixteen variants that I wrote, GHC shares twelve.
 Lazuli shared two of those, and now nine. These three are left:

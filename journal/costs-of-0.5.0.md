@@ -1,5 +1,7 @@
 # What the fixes of 0.5.0 cost
 
+**Status:** a record of findings, from the commits that it names or from its time.
+
 ## All the searches
 
 80d3484f (before) and 00bc0dc5 (after) took turns, three runs each, on an otherwise idle AMD EPYC virtual machine with 32 cores.
@@ -31,7 +33,7 @@ On 1x4, up to eight programs run side by side, each on cores of its own. `visite
 | `puzzle` | 1.92, 2.00, 1.93 | 1.81, 1.96, 1.95 | 1.14, 1.12, 1.08 | 1.42, 1.30, 1.37 |
 
 On 1x4 no median is over 3% above its old range. On 8x4 the medians of `carmichael` (2.16 times), `chartparse` (2.05), `lemmas` (1.64), `runway` (1.30) and `puzzle` (1.22) are well above it.
-`chartparse`, `lemmas` and `puzzle` were slower in all three runs. `puzzle` presumably pays for [the wait for spares](bug-answer-overtakes-its-spare.md). The causes for `carmichael`, `lemmas` and `runway` were not traced.
+`chartparse`, `lemmas` and `puzzle` were slower in all three runs. `puzzle` presumably pays for [the wait for spares](bugs/tables/answer-overtakes-its-spare.md). The causes for `carmichael`, `lemmas` and `runway` were not traced.
 Three runs give a narrow range, so differences of a few percent may be noise.
 The geometric means of all 18 programs were 9.61, 10.29, 9.16 before and 8.89, 10.10, 9.43 after on 1x4, and 4.25, 4.31, 4.03 before and 4.35, 4.84, 4.91 after on 8x4.
 

@@ -1,5 +1,7 @@
 # The costs of correctness
 
+**Status:** a record of findings, from the commits that it names or from its time.
+
 What the fixes of 0.4.0 cost together, beside 0.3.0. Nothing was tuned back, and no cost was traced to its fix. Each bug's entry says what its own fix should cost.
 
 **Method.** The two commits took turns on an otherwise idle AMD EPYC virtual machine with 32 cores, three runs each, and every output was checked.
@@ -9,7 +11,7 @@ Figures are medians, with ranges. The programs were chosen before any was timed.
     bench/run.py NAME... --no-ghc --runs 1 --timeout 15 --nodes 8x4
 
 A second series, at `0876c61`, took 39.3 s in all (37.0 to 39.7) against 35.3 (34.0 to 44.3). There a trivial job took 21.1 ms against 17.7, and `cluster up` 72 ms against 46.
-Undoing [one change to the optimiser](bug-cheap-list-kept.md) came after both.
+Undoing [one change to the optimiser](bugs/compiler/cheap-list-kept.md) came after both.
 
 ## One node of 32 threads
 
@@ -66,7 +68,7 @@ The geometric mean is **1.02**. `share-stream` takes either about 0.9 s or about
 | A whole `lazuli run` of a trivial compiled job, as the mean of 200 | 19.5 (17.0 to 20.1) | 20.6 (19.5 to 20.7) |
 | `cluster up` again, with those jobs stored | 44 (38 to 45) | 62 (61 to 74) |
 
-A replica's start with [300,000 records](bug-trusted-disks.md) takes seconds, where it used to cost only what was new.
+A replica's start with [300,000 records](bugs/store/trusted-disks.md) takes seconds, where it used to cost only what was new.
 
 ## Earlier series
 

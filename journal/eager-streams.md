@@ -1,7 +1,9 @@
 # Streams that run ahead, again
 
+**Status:** no longer in use.
+
 **Problem.** The fixes of 0.4.0 [cost](costs-of-correctness.md) 10% in the mean, and 65% on `bgenus`. Its profile is all thunks of `filter` and `++`. Those
-had had twins, which made eight cells at a time, until [a wrong answer](bug-paths-through-closures.md) removed them: a twin had its own copies of the stream's closures, so a
+had had twins, which made eight cells at a time, until [a wrong answer](bugs/graph/paths-through-closures.md) removed them: a twin had its own copies of the stream's closures, so a
 value's path depended on timing.
 
 **Decision.** Twins are back, behind the switch `twins`, which is off. They follow the rule that replaced them. Each thunk of a stream moves to a function, its maker, which both the stream and the twin call. So there is one code
@@ -20,7 +22,7 @@ Processor time on one core, over that without twins. Variants ran at the same ti
 With the one in use, at size `medium`: `beam` 0.64 to 0.68, `bgenus` 0.75, `sudoku` 0.80, `decipher` 0.92, `bchomp` and `semigroups` 0.94. `maxclique` and `kdtree` did not move, so their costs
 are still untraced. Of the sixteen searches, an earlier variant moved none by over 5% but `golomb`, which **loses 14 to 17%**: it drops most lists after an item or two. Compiling takes 6% longer.
 
-**Why it is off.** A spark takes along a list of [up to four cells and a thunk](bug-begun-streams-stay-home.md). With twins a stream that has been begun has nine or ten, so
+**Why it is off.** A spark takes along a list of [up to four cells and a thunk](bugs/graph/begun-streams-stay-home.md). With twins a stream that has been begun has nine or ten, so
 `Streams.OneWhoseHeadHasBeenMadeGoesWithItsSpark` sent 2 MB again. The simulator's other tests and 580 seeds passed with twins on, as did the cluster's tests of shared thunks, idioms and streams.
 
 One series on 32 cores, whose host was busy during the turn with twins, had 1.7 times the time on one node (`golomb` five times) and 0.9 on 8x4. I do not know how much of that was the host.

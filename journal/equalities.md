@@ -1,5 +1,7 @@
 # GADTs and `~`
 
+**Status:** in use. The manual has the present details.
+
 Proof searches are written with GADTs, and the type checker had none. It unifies eagerly, and Core has no types.
 
 ## Checking

@@ -1,5 +1,7 @@
 # Failure detection
 
+**Status:** in use. The manual has the present details.
+
 ## The problem
 
 A silent node must be noticed within 2 s, since every task that needs it waits until then. A false suspicion is safe but
@@ -70,4 +72,4 @@ older than the process is not reported (8b8b897): 0 in the same runs.
 ## Not covered
 
 A process whose evaluator hangs while its I/O thread lives was never suspected, because a long collection looks the same.
-[That is mended.](bug-stuck-loops.md)
+[That is mended.](bugs/nodes/stuck-loops.md)

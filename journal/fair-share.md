@@ -1,5 +1,7 @@
 # Fair share
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** With 40 users, a job of 0.1 s should be saved within 1 s at the 99th percentile. The only figures were from an
 overloaded machine, so I could not tell the design's faults from the noise. All figures below are from `bench/sharing.py`, with
 20 busy users, on cores that nothing else used. The disk was shared until the last two rows of this table.

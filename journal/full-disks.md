@@ -1,5 +1,7 @@
 # Full disks
 
+**Status:** in use. The manual has the present details.
+
 ## The problem
 
 A replica refused inputs and results below 64 MiB, and then copied the same chunks from its peers until the disk was full. After

@@ -1,5 +1,7 @@
 # A full node's own data
 
+**Status:** partly in use. [Spilling](spilling.md) took over most of it.
+
 **Problem.** A full node dropped its copies and took no more sparks, but a task cannot move. One spark that built half of a tree
 eight times the limit failed the job, while fifteen nodes had room (`lifetimes skew 4000000 50`, 16 nodes of 16 MiB).
 
@@ -13,7 +15,7 @@ eight times the limit failed the job, while fifteen nodes had room (`lifetimes s
 
 Only the last was built. The new parts are the choice of what to send, and a promise of room.
 
-**Choosing needs no table.** The collector copies depth first, so after a major collection a subtree is a range of addresses. ([That copy has since gone](bug-process-past-its-limit.md).)
+**Choosing needs no table.** The collector copies depth first, so after a major collection a subtree is a range of addresses. ([That copy has since gone](bugs/memory/process-past-its-limit.md).)
 One pass cuts the old space into ranges of up to 1 MB. They are sent last first, so each names the later ones as known.
 
 **Tasks wait meanwhile.** A builder is faster than the packer, and would pass the limit during the deposit.

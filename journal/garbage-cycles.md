@@ -1,5 +1,7 @@
 # Garbage cycles across nodes
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** A hold is released when its placeholder is collected, so a cycle through two nodes stayed until the job ended.
 That looked like a corner until it had a program. In `lifetimes tables`, each round makes a memo table whose entries refer to
 the table, and in `lifetimes rings` sixteen results know each other. On three nodes both grew by 60 to 120 MB a second: 1.4 GB

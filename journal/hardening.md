@@ -1,5 +1,7 @@
 # Hardening: fuzzing, and using the manual as a stranger
 
+**Status:** a record of findings, from the commits that it names or from its time.
+
 **Problem.** Each part had been tested by its author, on the inputs that the author thought of. I looked for what forty
 users and an operator would meet.
 

@@ -1,5 +1,7 @@
 # Invariants that GHC happens to share
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** Programs tuned under GHC count on sharing that it finds only after inlining. One core, seconds:
 
 | Program | GHC | Before | After | Cause and remedy |

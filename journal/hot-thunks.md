@@ -1,5 +1,7 @@
 # Hot thunks and constants
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** On 1,000 processes the busiest node sent 11.5 copies of a let-bound table and 88 of a top-level one, and the home
 opened a connection to 404 of 437 readers. The simulator showed 6 copies. There a reader is never far behind its relay.
 

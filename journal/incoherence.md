@@ -1,5 +1,7 @@
 # Refusing what depends on GHC's order of solving
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** With an `INCOHERENT` instance, a `let` under a match that gives its class took another instance than GHC. Two earlier fixes had each
 copied one more step of GHC's solver, and each had made other programs wrong.
 

@@ -1,5 +1,7 @@
 # Keeping finished work
 
+**Status:** no longer in use. [Snapshots](snapshots.md) replaced it.
+
 **Problem.** When a lender dies, everything below its loans is evaluated again. When the root dies at 70% of a job, the job
 takes 170%. The target is 125%.
 

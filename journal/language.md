@@ -1,5 +1,7 @@
 # The language's front end
 
+**Status:** in use. The manual has the present details.
+
 The front end is `src/syntax`, `src/types` and `src/desugar`. It has to accept Haskell that other people wrote, never
 accept an ill-typed program (types are all that keeps a job inside its heap), hand the optimiser first-order code, and
 take a small part of the 0.3 s that a recompile may take.

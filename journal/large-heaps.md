@@ -1,5 +1,7 @@
 # Large heaps, and heaps that are rebuilt in every round
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** A breadth-first search of the 15-puzzle on sharded `IntSet`s (`bfs` below), at depth 25 on eight threads, took 32.5 s, of which 18 were in collections. Its
 old space reached 14.7 GB. On 32 threads, `rotations`, `metapaths`, `resetword` and `samegame` spent 30 to 57% of their time collecting.
 

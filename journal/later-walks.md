@@ -1,5 +1,7 @@
 # Later walks of a spread tree
 
+**Status:** no longer in use. It mended kept work, which [snapshots](snapshots.md) replaced.
+
 ## The problem
 
 `test_later_walks_move_little_of_a_spread_tree` builds a tree of 256 MB on eight nodes, walks it again, and allows 5.12 MB of graph

@@ -1,5 +1,7 @@
 # Whether spreading pays
 
+**Status:** no longer in use.
+
 **Problem.** Eight machines had 0.88 times the speed of one on searches that share data. The lender guessed a loan's cost from one list's messages, and sent trial
 loans on timers. Neither saw the root's waiting, which is most of the loss.
 

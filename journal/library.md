@@ -1,5 +1,7 @@
 # The library
 
+**Status:** in use. The manual has the present details.
+
 ## The problem
 
 A search spends its time in list pipelines, small sets and maps, so the library's code is the hot code. It must also

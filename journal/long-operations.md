@@ -1,5 +1,7 @@
 # Long operations
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** GMP has no safe points. `gcd (3 ^ 200000000 + 2) (5 ^ 140000000 + 2)` is one call on five million limbs, during which
 its node ran no other job, and heard of neither `cancel` nor the time limit. Only the last option was built.
 

@@ -1,5 +1,7 @@
 # Lost wake-ups
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** In one campaign `Tangle.hs -- 60875732 10 12 20000 2000000` stood idle for 171 s. A node had been killed at about that time, so
 that was blamed.
 

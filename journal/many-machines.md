@@ -1,5 +1,7 @@
 # Many machines
 
+**Status:** in use. The manual has the present details.
+
 [The manual](../docs/scaling.md) has the figures.
 
 ## A job's start and end grew with the cluster

@@ -1,5 +1,7 @@
 # Memo tables
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** A memo trie that is written by hand gains little from more nodes, even when its values are pushed: every node grows and collects each path that it walks, and the runtime must
 guess keys from closures. With `memoFix` the program says what the key is. [The manual](../docs/memo.md) has the rules.
 

@@ -1,5 +1,7 @@
 # What moving an object costs
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** `prover-check` ran 1.1 times as fast on 8 nodes as on one, `dag` 0.7 times. Profiles of both put the directory
 first: look-ups, binding, and the sweep at each collection were 15% of `prover-check` and 35% of `dag`. Every object that
 crossed a link had an address, at both ends. In `dag` that came to about 800 ns an object.

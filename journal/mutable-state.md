@@ -1,5 +1,7 @@
 # Mutable state on a heap that is copied between nodes
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** `Connect` and `TardyST` took 3.5 and 4 times as long without `ST` as GHC takes with it. But a thunk inside `runST`
 can hold a reference, be lent, and come back as a copy. A write to that copy would be lost.
 

@@ -1,5 +1,7 @@
 # Names by birth
 
+**Status:** no longer in use. [Snapshots](snapshots.md) replaced it, with kept work.
+
 **Problem.** Jobs that share data lost nearly everything with their root. On six nodes of two threads, its death at 70% added 66% to
 `share-rounds` and 69% to `memo`. Under `predict`, 17 of 19 such workloads added 57% or more. The target is 40%.
 

@@ -1,5 +1,7 @@
 # Running a node's threads
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** A node was one thread that evaluated and ran the protocols in turn. With one heap for a machine's cores, the
 protocols (about 7,000 lines that read and change the heap, written for one thread) must run beside many evaluators, without
 slowing them and without a wrong answer.

@@ -1,5 +1,7 @@
 # Sharing one heap well
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** On 32 threads, programs that share lazy data spent 10 to 50% of their time in collections, and some gained little over one thread.
 `bench/stops.py` split each collection into stopping, shared tracing and the rest.
 

@@ -1,5 +1,7 @@
 # Operating
 
+**Status:** a record of findings, from the commits that it names or from its time.
+
 **Problem.** The package, the units and the Slurm script had been written but never run, and the closing diagnosis had one test.
 
 ## Running them

@@ -1,5 +1,7 @@
 # The optimiser
 
+**Status:** in use. The manual has the present details.
+
 ## The problem
 
 One node has to run searches that we have not seen 1.5 times as fast as `ghc -O2`, none under 0.9 times, and the optimiser

@@ -1,5 +1,7 @@
 # Packages
 
+**Status:** in use. The manual has the present details.
+
 Search programs import `vector`, `random`, `unordered-containers` and `text`. GHC builds those on unsafe primitives and type
 families, so they cannot be compiled here from their source. They are written anew in `lib/`, and held to the bytes that Debian 12's
 versions print. Speedups below are over `ghc -O2`, from `bench/library/run.py` on a busy machine, where one can move by a factor of two.

@@ -1,5 +1,7 @@
 # Packing
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** A fetch must bring enough to avoid the next round trip without flooding the link. The reader's later use of
 what it was sent cannot be seen: evaluated objects are read by plain loads.
 

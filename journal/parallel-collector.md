@@ -1,5 +1,7 @@
 # Collecting one heap with many threads
 
+**Status:** in use. The manual has the present details.
+
 Separate nodes each collected alone. With one heap, 32 threads fill their nurseries about once a millisecond, and all of them wait for
 whatever a collection does on one. Figures are from a quiet 32-core virtual machine unless they say "busy", in which case only large
 differences mean anything. Phases were timed with a temporary probe. On this machine a miss to another core's cache takes 220 ns, and the

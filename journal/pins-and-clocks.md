@@ -1,5 +1,7 @@
 # Pins and clocks
 
+**Status:** in use. The manual has the present details.
+
 ## A pin that stays put
 
 **Problem.** `--pin` was ignored when a file lay beside the program, and left the pinned module's imports floating. One command

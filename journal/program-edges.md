@@ -1,5 +1,7 @@
 # Files, the log and exit
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** Most small programs that did not compile stopped at `System.IO`, `readFile`, `printf`, `trace` or `exitWith`.
 
 | Question | Options | Choice and reason |

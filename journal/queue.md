@@ -1,5 +1,7 @@
 # The queue
 
+**Status:** in use. The manual has the present details.
+
 ## The problem
 
 Every job started at once. Thirty searches that each took a fifteenth of their time limit all failed, and of fifty jobs that each

@@ -1,5 +1,7 @@
 # What was kept of 454cc2a3
 
+**Status:** a record of findings, from the commits that it names or from its time.
+
 CI refused 454cc2a3 for one slow seed. Its commits are gone, among them 7fe461db, e9e9e76a and 9b6d3202, at which some figures in the manual were taken, and c7edb971, which it had reverted.
 Only its files were recovered. 4c88fe4b has them whole, and ee960445 takes out its features and speed work: reverting that brings them back.
 

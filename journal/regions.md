@@ -1,5 +1,7 @@
 # Regions
 
+**Status:** in use. The manual has the present details.
+
 ## The problem
 
 Searches that share data ran 1.3 to 1.6 times as fast on eight nodes as on one. The link was idle. Shared data was packed object by object, for each reader, by one

@@ -1,5 +1,7 @@
 # Repair
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** The starting design said not to merge placeholders with different routes. The heap merges them, one for each
 address, since that keeps sharing, and finds cycles of repairs with a probe. This entry records what that
 cost in bugs and restarts, and how far the simulator can be trusted.

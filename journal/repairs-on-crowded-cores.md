@@ -1,5 +1,7 @@
 # Repairs on crowded cores, with no fault
 
+**Status:** a record of findings, from the commits that it names or from its time.
+
 Testers, who were models, saw them twice and kept no logs. Both workloads were run again on four cores that had other work too. No run lost a peer.
 
 | Workload | Build | Runs | With repairs | What they were |
@@ -13,6 +15,6 @@ Testers, who were models, saw them twice and kept no logs. Both workloads were r
 The first is no bug: it is the relief of a [straggler](../docs/scheduling.md#stragglers). The tester's job on 200 nodes was probably the same.
 
 The second was a bug of the released build, and no longer shows. The last row is to rule out that shorter runs merely hide it. Which fix ended it was not found. Those to
-[the census](bug-revived-during-a-census.md) came in between, and fit the signs.
+[the census](bugs/repair/revived-during-a-census.md) came in between, and fit the signs.
 
 The two runs on 300 nodes that took over 60 s ([K36](items-on-record.md)) had no like among these.

@@ -1,5 +1,7 @@
 # Merged placeholders and their routes
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** The starting design kept placeholders with different routes apart, because a merged one can wait for itself in
 a repair. Its model paid up to 2.5 times the objects for that, and expected worse on a DAG.
 

@@ -1,5 +1,7 @@
 # Scaling: what stopped it
 
+**Status:** a record of findings, from the commits that it names or from its time.
+
 [The manual](../docs/scaling.md) has the present figures. The sections up to "The speed of a node alone" are from many
 processes on one shared 32-core machine, mostly single runs. [Many machines](many-machines.md) has what came after.
 

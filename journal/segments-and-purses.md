@@ -1,5 +1,7 @@
 # Deleting segments
 
+**Status:** in use. The manual has the present details.
+
 ## The problem
 
 Segments were a second codec with a protocol of their own, ranges of addresses, and three kinds of account: 3,200 lines. Regions had taken nearly all of their work.

@@ -1,5 +1,7 @@
 # Segments
 
+**Status:** no longer in use. [Regions](regions.md) replaced them: see [why](segments-and-purses.md).
+
 **Problem.** Programs whose sparks all probe one large evaluated structure gained little from eight nodes. `probe` made 19,000 waits and
 `kdtree` 29,000, for data that the link carries in a fraction of a second. The source packed everything again for each reader. Each earlier
 remedy recognised one shape: tangles, their images, whole results, a credit for probes, eager neighbours.

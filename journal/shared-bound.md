@@ -1,5 +1,7 @@
 # A shared bound
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** Pure sparks cannot share a best-so-far. On 8 cores a tour of 19 cities took 27 s with a fixed bound, 9.2 s in waves,
 and 4.1 s when told the optimum. `minimise` must share the bound, yet give one answer, also when nodes fail or never end, and also
 under `eval`, which has one task.

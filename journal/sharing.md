@@ -1,5 +1,7 @@
 # Sharing between nodes
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** A search's sparks share large inputs, and a thief borrows from many lenders. `dag` has a DAG that is
 astronomically large as a tree, and a ring with random chords. Objects have no spare word for a name.
 

@@ -1,5 +1,7 @@
 # Exchanges, and results for one reader
 
+**Status:** no longer in use. [Regions](regions.md) carry such data now.
+
 **Problem.** On eight machines `cayley` had 0.76 times the speed of one, `hanoi` 0.26 and `bufferedtext` 0.13. Logs of packets showed two things. A reader of many results
 waited for each in turn. And waits bought the neighbours of what they were for, from the same source, which in an exchange are the other nodes' pieces: `cayley` sent 794 MB.
 

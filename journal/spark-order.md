@@ -1,5 +1,7 @@
 # The order of sparks
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** A search that visits everything wants thieves to take the shallowest spark: few steals, and the long leaves
 start early. A search for the first solution wants sequential order. `clique-first` at `large` finds its answer in the
 ninth of 850 branches, so with the shallowest first its speedup cannot pass 9. The two programs differ only in whether

@@ -1,5 +1,7 @@
 # Data that flows into and out of sparks
 
+**Status:** in use. The manual has the present details.
+
 Four programs that the runtime had not been tuned to gained little or nothing from a cluster:
 
 | Program | Shape |

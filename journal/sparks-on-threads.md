@@ -1,5 +1,7 @@
 # Sparks on threads
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** A node's scheduler had one ordered queue of sparks and one set of tasks. With 32 threads, a million sparks of 10 µs leave half a
 microsecond for each, and a cache miss between two cores costs 0.2 µs. But the order had been worth two to three times on searches for a first solution
 ([spark order](spark-order.md)), and a deque of Cilk's kind has none.

@@ -1,5 +1,7 @@
 # Spilling
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** [Deposits](full-nodes.md) moved only evaluated data, only to peers, and only once sparks had spread the job. A lazy tree that `main` built
 failed for memory beside five empty nodes.
 

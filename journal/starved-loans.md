@@ -1,5 +1,7 @@
 # Calling in starved loans
 
+**Status:** no longer in use.
+
 **Problem.** A root in debt stopped lending, but had to wait for every spark that another node had started. A log of the root every 50 ms showed it idle for 9 of
 `extensions`' 11 s, and for 3 of `grundy`'s 9, while borrowers made a round trip for each thunk that they read. [The ledger's entry](ledger.md) says why taking loans back was undone.
 

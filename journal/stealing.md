@@ -1,5 +1,7 @@
 # Stealing
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** Nodes share no memory, so a steal is four to six messages: some 140 µs of processor time in all, against
 well under 1 µs for a thread. Sparks run from 10 ns (`pfib`) to seconds, and nothing says which beforehand. No node may
 talk to all the others.

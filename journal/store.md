@@ -1,5 +1,7 @@
 # The store
 
+**Status:** in use. The manual has the present details.
+
 ## The problem
 
 Jobs and results must outlive any one disk, also one that comes back old or empty, and the store is on the path of

@@ -1,5 +1,7 @@
 # Stored data, and options that change a source
 
+**Status:** in use. The manual has the present details.
+
 ## The problem
 
 A table that twenty jobs shared was uploaded and stored twenty times. A job that printed one byte of 500 MB took 4.8 s with `--file-as`, even after the change to `readFile` below.

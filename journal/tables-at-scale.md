@@ -1,5 +1,7 @@
 # Tables at scale: one barrier, bins, sieves and the disk
 
+**Status:** in use. The manual has the present details.
+
 ## The problem
 
 [The first design](tables.md) had eight nodes at 3.0 times one, and 2.3 times MPI's time. `puzzle 26` took 44 resident bytes a state under `eval`, for 8 of data. On eight real

@@ -1,5 +1,7 @@
 # Tables: flat shards with owners
 
+**Status:** in use. The manual has the present details.
+
 ## The problem
 
 `visited 5` did 0.25 million states a second on one node and 0.23 on four, against 6 and 16 for C++ with MPI. Over half of one node's time was

@@ -1,5 +1,7 @@
 # Revocations and deletions that stay
 
+**Status:** in use. The manual has the present details.
+
 ## The problem
 
 A revoked credential read results, ran jobs and deleted a saved result. One replica with a full disk was enough, since it

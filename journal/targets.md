@@ -1,5 +1,7 @@
 # Targets, and what was measured
 
+**Status:** a record of findings, from the commits that it names or from its time.
+
 Each figure is the latest of its kind, and most are from one run. Several predate the last changes to the runtime: the linked entries give commits and methods.
 
 ## Searches that share data

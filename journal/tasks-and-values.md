@@ -1,5 +1,7 @@
 # Values, tasks and stacks on one node
 
+**Status:** in use. The manual has the present details.
+
 ## The problem
 
 The layout of values and the life of a task had to be fixed first, since the code generator, the collector and packets

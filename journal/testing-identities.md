@@ -1,6 +1,8 @@
 # Tests that can find two things under one name
 
-Every fault campaign and the simulator missed [four wrong answers](bug-fast-hashes-as-identities.md). Copies, entries and claims begin only above measured times, and no
+**Status:** in use. The manual has the present details.
+
+Every fault campaign and the simulator missed [four wrong answers](bugs/graph/fast-hashes-as-identities.md). Copies, entries and claims begin only above measured times, and no
 test had two look-alike tables alive at once.
 
 | Added | Does |

@@ -1,5 +1,7 @@
 # Thunk ownership
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** A thunk must be evaluated once, by a node with time for it and near its data, and must not die with that node.
 
 Cheap thunks are now [copied](cheap-thunks.md). What follows holds for the rest.

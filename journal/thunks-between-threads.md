@@ -1,5 +1,7 @@
 # Thunks between threads
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** Threads that share a heap must evaluate each thunk once and never read half an update. A program may enter a
 hundred million thunks a second on each thread, and nearly all of them are never seen by a second thread.
 

@@ -1,5 +1,7 @@
 # Where the manual's timings come from
 
+**Status:** a record of findings, from the commits that it names or from its time.
+
 [Scaling](../docs/scaling.md) and [performance](../docs/performance.md) give the present figures. This keeps older ones, and names their builds.
 Those two pages at 684b139c have the row of every program.
 

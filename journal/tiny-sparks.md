@@ -1,5 +1,7 @@
 # Long lists of tiny sparks
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** `parMap` and `parBuffer` over a long list are how most searches are written, and one node makes and lends all of it. A
 million items of 10 µs (`items`) kept 16 nodes a third busy. `primes`, with sparks of 55 µs through `parBuffer 1000`, took 2.9 s on 32
 nodes, against 0.88 s for GHC. In both the timeline showed the root communicating from start to end.

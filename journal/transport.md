@@ -1,5 +1,7 @@
 # The transport: who reads the socket
 
+**Status:** in use. The manual has the present details.
+
 All figures are from `transport_bench`, on loopback, on a 32-core virtual machine (AMD EPYC, Linux 7.3) that other builds
 shared. They moved by up to 3× from one minute to the next, so only alternating runs are compared.
 

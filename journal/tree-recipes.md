@@ -1,5 +1,7 @@
 # Trees as recipes, and findings
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** With several threads a node, programs that share a lazy tree gained nothing from eight machines. Counters showed why: `kalah` copied
 2.4 million thunks, and `extensions` 3.3 million. The first loan leaves 10 to 50 ms after the first spark. By then the home has grown the top of the
 tree, and it grows more between any two fetches, so its readers chase it for the whole job.

@@ -1,5 +1,7 @@
 # The tuned rules
 
+**Status:** a record of findings, from the commits that it names or from its time.
+
 The heuristics of the runtime as they stood at 3511a70c, each with its constants and its reason. None changes a result.
 
 ## Scheduling

@@ -1,5 +1,7 @@
 # Unboxed arrays
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** A read of an `STUArray` took about 15 instructions: a check against the bounds, a test of the cell that was made into a number and tested again, a load of
 the store, its 40-bit length from two loads, and a second check. Each read also had two cold calls, for a cell that had been to another node, and LLVM spilled the
 loop's variables around them. Programs with C++'s data structures took 2.4 times its time, and 4.5 at worst.

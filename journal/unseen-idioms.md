@@ -1,5 +1,7 @@
 # Parallel programs that nothing was tuned to
 
+**Status:** a record of findings, from the commits that it names or from its time.
+
 **Problem.** On 17 searches, 32 nodes were 2.1 times as fast as threaded GHC. But every rule of the scheduler and the packer had
 been chosen while looking at those 17, and most of them spark in one way: `parMap` down to a depth, with small inputs and results.
 

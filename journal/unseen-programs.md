@@ -1,5 +1,7 @@
 # Programs that the compiler has not seen
 
+**Status:** a record of findings, from the commits that it names or from its time.
+
 ## The problem
 
 An optimiser that is tuned on thirteen workloads learns those thirteen. Users bring others. So eight searches of other

@@ -1,5 +1,7 @@
 # Whole inputs
 
+**Status:** no longer in use. It was built on segments, which [regions](regions.md) replaced.
+
 **Problem.** Searches whose sparks all probe one large evaluated structure should scale like independent ones. On eight machines of four threads they
 reached 1.1 to 2.6 times the speed of one. Each reader bought the structure in [parts](segments.md), over some fifty round trips. Its parts differed
 from the next reader's, so the source sealed much of it again, and nothing overlapped: the source was idle while a reader unpacked. `syndrome` at

@@ -1,5 +1,7 @@
 # Workers
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** All users' machine code ran in the node's process, beside the cluster key, and twelve programs had got past the type checker that kept them apart. A crash
 in one job ended all. Each run should have a confined process on each node, for at most 5 ms on a trivial job and a tenth of a fetch's round trip.
 

@@ -1,5 +1,7 @@
 # Write-once tables
 
+**Status:** in use. The manual has the present details.
+
 **Problem.** Programs that share a lazy array or a memo trie gained little from more nodes, since every node computed most of it for itself: `kalah` took 190 s of
 processor time on eight nodes of four threads, and 18 s on one. There were three ways to pass a value on, and all ran in the loop's pause. The values of copies went along
 their holds, those of lazy arrays were flooded by index, and findings went through the root, for codes of 8 µs or more. None could carry a value that pointed into another entry.

@@ -74,7 +74,7 @@ taylor x = from 1 (angleOf (wide x / hypotenuse) (1 / hypotenuse)) (1 / square)
     hypotenuse = wideSqrt square
     from k a b = a : from (k + 1) b (negate (exactProduct (2 * k) x * b + wide (k - 1) * a) / (square * wide (k + 1)))
 
--- | Each gives the one point with which the C library's results agree: see journal/bug-float-last-bit.md.
+-- | Each gives the one point with which the C library's results agree: see journal/bugs/library/float-last-bit.md.
 offsets :: [Int]
 offsets =
   [ 27478991950, -9769022248, -62906968847, -9893164382, -8498449492, -70711540522, -30614199000, 66778500438

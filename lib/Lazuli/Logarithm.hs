@@ -104,7 +104,7 @@ centres :: Items Reciprocal
 {-# NOINLINE centres #-}
 centres = reciprocalsFrom 0.6875 offsets (\c offset -> lastPlaces offset c)
 
--- | Each gives the one such number with which the C library's results agree: see journal/bug-float-last-bit.md.
+-- | Only that number agrees with the C library's results: see journal/bugs/library/float-last-bit.md.
 offsets :: [Int]
 offsets =
   [ -23142382, -57643754, -234334839, -124664804, 19045012, -123323398, -501163255, 342479926, -234593306, 57421184

@@ -57,7 +57,7 @@ knots = tabulateWith 186 offsets $ \j offset ->
   let at = lastPlaces offset ((j + 16) / 256)
    in case circlePoint at of Point s c -> Knot at (rounded (s / c)) (rounded (c / s))
 
--- | Each gives the one such angle with which the C library's results agree: see journal/bug-float-last-bit.md.
+-- | Only that angle agrees with the C library's results: see journal/bugs/library/float-last-bit.md.
 offsets :: [Int]
 offsets =
   [ 508665184, 454717456, 621142864, -52673966, -469793633, -305571569, 15631351, -351933887, -603646473, -477833301

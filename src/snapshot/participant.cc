@@ -29,7 +29,7 @@ constexpr std::string_view kOwnMark = "\x8d\x7d";
 constexpr size_t kStampBytes = kRunMark.size() + sizeof(uint32_t);
 
 // Every host spills its parts as it loads them, so that small programs reach that code. It is off because it
-// slows a restore. Turn it on in tests: journal/bug-snapshot-that-does-not-fit.md.
+// slows a restore. Turn it on in tests: journal/bugs/snapshots/snapshot-that-does-not-fit.md.
 const Switch kOverflow{"overflow", false};
 
 void spin_for_a_probe() {

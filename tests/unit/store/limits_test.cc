@@ -1,4 +1,4 @@
-// Histories that the replicas which are left cannot tell from others. journal/bug-limits-of-three.md says
+// Histories that the replicas which are left cannot tell from others. journal/bugs/store/limits-of-three.md says
 // why.
 #include "simulation/known_bug.h"
 #include "unit/store/data_world.h"
