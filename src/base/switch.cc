@@ -24,11 +24,11 @@ std::vector<std::string> settings() {
 
 }  // namespace
 
-Switch::Switch(std::string_view name, bool is_on_by_default) noexcept
-    : name_(name), is_on_(is_on_by_default) {
+Switch::Switch(std::string_view name, bool is_on_by_default, bool is_hint) noexcept
+    : name_(name), is_on_by_default_(is_on_by_default), is_hint_(is_hint) {
   switches().insert(std::ranges::upper_bound(switches(), name, {}, &Switch::name), this);
   for (const std::string& word : settings()) {
-    if (word.substr(1) == name) is_on_ = word[0] == '+';
+    if (word.substr(1) == name) setting_ = word[0] == '+' ? Setting::kOn : Setting::kOff;
   }
 }
 
@@ -42,6 +42,12 @@ void Switch::check_environment() {
         !std::ranges::binary_search(all(), std::string_view(word).substr(1), {}, &Switch::name))
       throw Error("LAZULI_SWITCHES has '{}', which is not + or - and the name of a switch", word);
   }
+}
+
+std::vector<Switch*> Hint::all() {
+  std::vector<Switch*> hints = switches();
+  std::erase_if(hints, [](const Switch* which) { return !which->is_hint_; });
+  return hints;
 }
 
 }  // namespace lazuli

@@ -1,20 +1,36 @@
-// Turns one mechanism on or off, so that it can be measured by itself. No switch may change a job's result.
+// Turns one mechanism on or off, so that it can be measured and tested by itself. No switch may change a
+// job's result.
 //
-//     inline Switch kHints{"hints", true};      LAZULI_SWITCHES=-hints,+twins lazuli run ...
-//     if (kRests) ...
+//     inline Switch kAudit{"audit", false};       LAZULI_SWITCHES=+audit,-dealing lazuli run ...
+//     if (kAudit) ...
+//
+// Note [Hints]
+// A hint is a mechanism that only saves time, and that decides for itself when it is worth using. Its switch
+// has three settings. `-name` turns it off. `+name` forces it on: it is used wherever that is safe, whatever
+// it costs, so that small programs reach it. Left alone, it follows its reasons.
+//
+//     inline Hint kDealing{"dealing"};
+//     if (kDealing.applies(list.work > kLeastWork)) deal(list);     or, if it has no threshold, `if
+//     (kDealing)`
+//
+// The nodes of a run need not agree. The simulator tries every hint of Hint::all() both ways.
 //
 // Switches are made before main() and set before any job starts, so any thread may read them.
 #pragma once
 
+#include <cstdint>
 #include <span>
 #include <string_view>
+#include <vector>
 
 namespace lazuli {
 
 class Switch {
  public:
+  enum class Setting : uint8_t { kOff, kDefault, kOn };
+
   // It starts as LAZULI_SWITCHES says, if that names it.
-  Switch(std::string_view name, bool is_on_by_default) noexcept;
+  Switch(std::string_view name, bool is_on_by_default) noexcept : Switch(name, is_on_by_default, false) {}
   Switch(const Switch&) = delete;
   Switch& operator=(const Switch&) = delete;
   ~Switch();
@@ -24,27 +40,54 @@ class Switch {
   // Throws Error if a word of LAZULI_SWITCHES is not + or - and one of their names.
   static void check_environment();
 
-  explicit operator bool() const { return is_on_; }
+  explicit operator bool() const {
+    return setting_ == Setting::kDefault ? is_on_by_default_ : setting_ == Setting::kOn;
+  }
   [[nodiscard]] std::string_view name() const { return name_; }
+  [[nodiscard]] Setting setting() const { return setting_; }
   // For tests.
-  void set(bool is_on) { is_on_ = is_on; }
+  void set(Setting setting) { setting_ = setting; }
+
+ protected:
+  Switch(std::string_view name, bool is_on_by_default, bool is_hint) noexcept;
 
  private:
+  friend class Hint;
+
   std::string_view name_;
-  bool is_on_;
+  bool is_on_by_default_;
+  bool is_hint_;
+  Setting setting_ = Setting::kDefault;
 };
 
-// For tests: sets a switch for as long as it lives.
+// See Note [Hints].
+class Hint : public Switch {
+ public:
+  explicit Hint(std::string_view name) noexcept : Switch(name, true, true) {}
+
+  // The switches that are hints, in the order of their names.
+  static std::vector<Switch*> all();
+
+  [[nodiscard]] bool is_forced() const { return setting() == Setting::kOn; }
+  // Whether to use it, where its reasons say `is_worth_it`.
+  [[nodiscard]] bool applies(bool is_worth_it) const {
+    return setting() == Setting::kDefault ? is_worth_it : is_forced();
+  }
+};
+
+// For tests: turns a switch off or on, which forces a hint, for as long as it lives.
 class ScopedSwitch {
  public:
-  ScopedSwitch(Switch& which, bool is_on) : which_(which), was_on_(which) { which.set(is_on); }
+  ScopedSwitch(Switch& which, bool is_on) : which_(which), was_(which.setting()) {
+    which.set(is_on ? Switch::Setting::kOn : Switch::Setting::kOff);
+  }
   ScopedSwitch(const ScopedSwitch&) = delete;
   ScopedSwitch& operator=(const ScopedSwitch&) = delete;
-  ~ScopedSwitch() { which_.set(was_on_); }
+  ~ScopedSwitch() { which_.set(was_); }
 
  private:
   Switch& which_;
-  bool was_on_;
+  Switch::Setting was_;
 };
 
 }  // namespace lazuli

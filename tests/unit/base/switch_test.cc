@@ -32,6 +32,21 @@ TEST_F(Switches, RefuseAMisspeltNameOrAMissingSign) {
   }
 }
 
+TEST_F(Switches, AHintFollowsItsReasonsUnlessItIsOffOrForced) {
+  say("-first,+second");
+  const Hint first("first"), second("second"), third("third");
+  EXPECT_FALSE(first || first.applies(true));
+  EXPECT_TRUE(second && second.is_forced() && second.applies(false));
+  EXPECT_TRUE(third && third.applies(true));
+  EXPECT_FALSE(third.is_forced() || third.applies(false));
+}
+
+TEST_F(Switches, OnlyHintsAreListedAsSuch) {
+  Switch first("first", true);
+  Hint second("second");
+  EXPECT_EQ(Hint::all(), std::vector<Switch*>{&second});
+}
+
 TEST_F(Switches, GoBackAfterAScope) {
   Switch first("first", true);
   {
