@@ -1,6 +1,6 @@
 # Streams that run ahead, again
 
-**Status:** no longer in use.
+**Status:** no longer in use. The switch never came on, and the code has been deleted: 47be242f has it.
 
 **Problem.** The fixes of 0.4.0 [cost](costs-of-correctness.md) 10% in the mean, and 65% on `bgenus`. Its profile is all thunks of `filter` and `++`. Those
 had had twins, which made eight cells at a time, until [a wrong answer](bugs/graph/paths-through-closures.md) removed them: a twin had its own copies of the stream's closures, so a

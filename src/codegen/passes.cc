@@ -39,7 +39,6 @@ void finish(Procedure& procedure, uint32_t id, uint32_t first_in_group) {
 
 void run_passes(FlatProgram& program) {
   for (Procedure& procedure : program.procedures) order_nodes(procedure);
-  for (Procedure& procedure : program.procedures) inline_makers(procedure, program.procedures);
   for (const Group& group : program.groups) {
     for (uint32_t id = group.first_procedure; id < group.end_procedure; ++id)
       finish(program.procedures[id], id, group.first_procedure);

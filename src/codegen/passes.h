@@ -10,8 +10,6 @@ namespace lazuli::codegen {
 // Afterwards every node is reachable, and comes after its predecessors unless they close a loop.
 void order_nodes(Procedure& procedure);
 
-void inline_makers(Procedure& procedure, const std::vector<Procedure>& all);
-
 void propagate_copies(Procedure& procedure);
 
 // These three run only where there are arrays or Cells.

@@ -29,39 +29,34 @@ bool has_only_atoms(const Expr* expr) { return std::ranges::all_of(expr->args, i
 
 bool is_flat_constructor(const Expr* expr) { return expr->kind == Kind::Con && has_only_atoms(expr); }
 
-}  // namespace
-
-bool EagerCopier::is_cheap_scrutinee(const Expr* expr) {
+bool is_cheap_scrutinee(const Expr* expr) {
   return expr->kind == Kind::Var || (expr->kind == Kind::Prim && can_guard(expr) && has_only_atoms(expr));
 }
 
-bool EagerCopier::has_cheap_path(const Expr* expr, Original original) {
-  const auto is_cheap = [&](const Expr* part) { return has_cheap_path(part, original); };
+}  // namespace
+
+bool EagerCopier::has_cheap_path(const Expr* expr) {
   if (is_let(expr)) {
     const auto& [var, value] = expr->bindings[0];
-    if (expr->bindings.size() > 1 || !is_cheap(expr->body)) return false;
-    if (var->usage.is_join)
-      return value->kind == Kind::Lam && (original.is_body ? expr->kind == Kind::Let : is_cheap(value->body));
-    return expr->kind == Kind::Let &&
-           (is_flat_constructor(value) || (original.is_body && is_thunk(expr->bindings[0])));
+    if (expr->bindings.size() > 1 || !has_cheap_path(expr->body)) return false;
+    if (var->usage.is_join) return value->kind == Kind::Lam && has_cheap_path(value->body);
+    return expr->kind == Kind::Let && is_flat_constructor(value);
   }
   if (expr->kind == Kind::Case)
-    return is_cheap_scrutinee(expr->body) && std::ranges::any_of(expr->alts, is_cheap, &Alt::body);
+    return is_cheap_scrutinee(expr->body) && std::ranges::any_of(expr->alts, has_cheap_path, &Alt::body);
   if (expr->kind == Kind::App) {
     const Var* head = head_of(expr);
-    const Twin* twin = original.twin;
-    const bool calls_stream = twin != nullptr && head == twin->stream && expr->args.size() == twin->arity;
-    return head != nullptr && has_only_atoms(expr) && (head->usage.is_join || calls_stream);
+    return head != nullptr && has_only_atoms(expr) && head->usage.is_join;
   }
   return expr->kind == Kind::Var || is_flat_constructor(expr);
 }
 
 Expr* EagerCopier::rewrite(Expr* expr, const Exits& exits) {
-  if (!has_cheap_path(expr, exits.original)) return give_up(exits);
+  if (!has_cheap_path(expr)) return give_up(exits);
   if (is_atom(expr)) return if_evaluated(expr, result(expr, exits), exits);
   switch (expr->kind) {
     case Kind::App:
-      return rewrite_call(expr, exits);
+      return rewrite_jump(expr);
     case Kind::Case:
       return rewrite_case(expr, exits);
     case Kind::LetRec:
@@ -91,23 +86,9 @@ Expr* EagerCopier::rewrite_loop(Expr* expr, const Exits& exits) {
   return expr;
 }
 
-Expr* EagerCopier::rewrite_call(Expr* call, const Exits& exits) {
-  const Var* head = head_of(call);
-  if (head->usage.is_join) {
-    if (Expr* fuel = loop_fuel_[head]) call->args.push_back(fuel);
-    return call;
-  }
-  const Twin& callee = *exits.original.twin;
-  call->body = program_.ref(callee.function);
-  call->args.push_back(exits.fuel);
-  if (exits.original.is_body) return call;
-  Var* has_value = program_.new_var("has_value", Rep::Word);
-  Var* value = program_.new_var("eager");
-  Expr* then = branch(Primitive::Ne, {program_.ref(has_value), program_.word(0)},
-                      result(program_.ref(value), exits), give_up(exits));
-  Expr* eager = program_.case_of(call, program_.new_var("_"),
-                                 {{.kind = Alt::Kind::Tuple, .vars = {has_value, value}, .body = then}});
-  return callee.first_inspected ? if_evaluated(call->args[*callee.first_inspected], eager, exits) : eager;
+Expr* EagerCopier::rewrite_jump(Expr* jump) {
+  if (Expr* fuel = loop_fuel_[head_of(jump)]) jump->args.push_back(fuel);
+  return jump;
 }
 
 Expr* EagerCopier::rewrite_case(Expr* expr, const Exits& exits) {

@@ -81,5 +81,3 @@ def test_generated_pipelines_agree_with_ghc_and_with_no_optimiser(tmp_path, seed
     for options in ([], ["--no-optimise"]):
         command = [LAZULI, "eval", *options, source, "--", *sizes]
         assert subprocess.check_output(command, stdin=subprocess.DEVNULL, timeout=300) == expected, options
-    command = [f"{LAZULI}-compile", source, "--run", "--", *sizes]
-    assert subprocess.check_output(command, env={**os.environ, "LAZULI_SWITCHES": "+twins"}, timeout=300) == expected

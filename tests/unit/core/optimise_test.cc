@@ -11,7 +11,6 @@
 #include "core/print.h"
 #include "core/terms.h"
 #include "core/traverse.h"
-#include "core/twins.h"
 
 namespace lazuli::core {
 namespace {
@@ -372,29 +371,6 @@ size_t total_size(const std::string& text) {
   size_t size = 0;
   for (const Binding& global : program->globals) size += code_size(global.value, SIZE_MAX);
   return size;
-}
-
-// Otherwise a value's path would depend on which of them had made it.
-TEST(Optimise, AStreamAndItsTwinLeaveTheirThunksToTheSameMakers) {
-  const ScopedSwitch twins_on(kTwins, true);
-  const Subject subject("f :: [Int] -> [Int]\nf xs = go xs where { go [] = []; go (y : ys) = y * y : go ys }",
-                        "f (take n (cycle [n, 1]))");
-  std::vector<const Expr*> makers;
-  size_t twins = 0;
-  for_each_node(subject.code(), [&](const Expr* node) {
-    for (const auto& [var, value] : node->bindings) {
-      twins += var->name.ends_with('!') ? 1 : 0;
-      if (value->kind == Kind::Lam && is_let(value->body) && value->body->body->kind == Kind::Tuple &&
-          is_thunk(value->body->bindings[0]))
-        makers.push_back(value);
-    }
-  });
-  const auto makes_thunk = [](const Expr* node) {
-    return node->kind == Kind::Let && is_thunk(node->bindings[0]);
-  };
-  EXPECT_EQ(twins, 1U) << subject.text();
-  EXPECT_EQ(makers.size(), 2U) << subject.text();
-  EXPECT_EQ(count_nodes(subject.code(), makes_thunk), 2U) << subject.text();
 }
 
 TEST(Optimise, StopsInliningRecursionThroughAType) {
