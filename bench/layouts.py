@@ -6,8 +6,8 @@ examples:
   bench/layouts.py searches:kalah,topspin workloads:queens --layouts 8x4 --switches= --switches=-NAME
   bench/layouts.py searches --layouts 1x32 --ghc --tuned bench/ghc-settings.json
 
-A layout is NODESxTHREADS. Several nodes get a link of 0.3 ms and 1,250 MB/s. Each run has a fresh cluster, and its code
-is already compiled. Layouts that need few cores run side by side, each on cores of its own. A cell has the seconds of
+A layout is NODESxTHREADS. Several nodes get the link that --link names. Each run has a fresh cluster, and its code is
+already compiled. Layouts that need few cores run side by side, each on cores of its own. A cell has the seconds of
 each run. One that was stopped (>) or failed (!) counts as the limit.
 """
 
@@ -32,7 +32,7 @@ from contenders import Case, Cluster, Failure, Ghc, Layout, Sample, TooSlow, loc
 
 BENCH = Path(__file__).resolve().parent
 CORES = sorted(os.sched_getaffinity(0))
-LINK = ["--link-round-trip=0.3", "--link-rate=1250"]
+LINKS = {"fast": ["--link-round-trip=0.3", "--link-rate=1250"], "slow": ["--link-round-trip=2", "--link-rate=120"]}
 
 
 @dataclass(frozen=True)
@@ -64,7 +64,7 @@ def attempt(case: Case, measure: Callable[[Case], Sample]) -> Outcome:
 
 def time_layout(options: argparse.Namespace, layout: Layout, switches: str) -> list[Outcome]:
     os.environ["LAZULI_SWITCHES"] = switches
-    cluster_options = [f"--node-memory={options.node_memory}", *(LINK if layout.nodes > 1 else [])]
+    cluster_options = [f"--node-memory={options.node_memory}", *(LINKS[options.link] if layout.nodes > 1 else [])]
     width = min(layout.cores, len(CORES))
     free: queue.SimpleQueue[list[int]] = queue.SimpleQueue()
     for lane in range(1 if options.alone else len(CORES) // width):
@@ -159,29 +159,36 @@ def choose(text: str) -> list[Workload]:
     return [dataclasses.replace(workload, name=prefix + workload.name) for workload in chosen]
 
 
-def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def parse_cases(parser: argparse.ArgumentParser) -> argparse.Namespace:
+    """Adds the options that time_layout() needs, and parses the command line."""
     parser.add_argument("sets", nargs="+", type=choose, metavar="SET[:NAME,...]",
                         help="a folder with a manifest, in bench/ or absolute, and which programs or kinds to take")
     parser.add_argument("--size", choices=catalogue.SIZES, default="large")
+    parser.add_argument("--alone", action="store_true", help="run nothing side by side")
+    parser.add_argument("--runs", type=int, default=1)
+    parser.add_argument("--limit", type=float, default=60, metavar="SECONDS", help="for each job")
+    parser.add_argument("--link", choices=LINKS, default="fast", help="0.3 ms and 1,250 MB/s, or 2 ms and 120 MB/s")
+    parser.add_argument("--node-memory", default="12G", metavar="SIZE")
+    parser.add_argument("--lazuli", type=Path, default=BENCH.parent / "build/bin/lazuli")
+    options = parser.parse_args()
+    options.cases = [Case(workload, options.size, options.limit) for chosen in options.sets for workload in chosen]
+    for case in options.cases:
+        if options.size not in case.workload.sizes:
+            parser.error(f"{case.workload.name} has no size {options.size}")
+    return options
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--layouts", type=lambda text: [Layout.parse(one) for one in text.split(",")], default=[],
                         metavar="NxT,...")
     parser.add_argument("--switches", action="append", metavar="LIST",
                         help="a value of LAZULI_SWITCHES; each gives a column for every layout")
     parser.add_argument("--ghc", action="store_true", help="threaded GHC -O2 on all cores, at its best setting")
     parser.add_argument("--tuned", type=Path, metavar="FILE", help="keep GHC's best settings here between runs")
-    parser.add_argument("--alone", action="store_true", help="run nothing side by side")
-    parser.add_argument("--runs", type=int, default=1)
-    parser.add_argument("--limit", type=float, default=60, metavar="SECONDS", help="for each job")
-    parser.add_argument("--node-memory", default="12G", metavar="SIZE")
-    parser.add_argument("--lazuli", type=Path, default=BENCH.parent / "build/bin/lazuli")
     parser.add_argument("--show", type=lambda text: text.split(","), default=[], metavar="COUNTER,...",
                         help="also print these counters of each median run")
-    options = parser.parse_args()
-    options.cases = [Case(workload, options.size, options.limit) for chosen in options.sets for workload in chosen]
-    for case in options.cases:
-        if options.size not in case.workload.sizes:
-            parser.error(f"{case.workload.name} has no size {options.size}")
+    options = parse_cases(parser)
     if not (options.layouts or options.ghc):
         parser.error("give --layouts, --ghc or both")
     return options

@@ -44,7 +44,8 @@ void Debt::book(Duration moved, size_t idle, Time now) {
 
 Duration Debt::surcharge() const {
   if (const std::optional<uint64_t> any = whim()) return *any % 4 == 1 ? kUntimedAftermath : Duration{};
-  return std::max(debt_, Duration{}) / kSurchargeParts;
+  if (!kDebt) return {};
+  return std::max(debt_, kDebt.is_forced() ? kNotableDebt : Duration{}) / kSurchargeParts;
 }
 
 // The shards of a list may be more than the root can hold. A mean says little of any other spark.

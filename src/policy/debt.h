@@ -10,9 +10,12 @@
 #include <algorithm>
 #include <cstddef>
 
+#include "base/switch.h"
 #include "base/time.h"
 
 namespace lazuli::policy {
+
+inline Hint kDebt{"debt"};
 
 class Debt {
  public:

@@ -24,20 +24,21 @@ bool spreads(const TableRound& round) {
   constexpr Duration kLongSpark = 500ms;
   constexpr Duration kAmpleWork = 50ms;
   if (const std::optional<uint64_t> any = whim()) return *any % 4 != 0;
-  return round.shards > kFewShards ||
-         (round.spark_age >= kLongSpark && (round.is_demanded || round.waiting_work < kAmpleWork));
+  const bool has_other_work = !round.is_demanded && round.waiting_work >= kAmpleWork;
+  return !kLocalRounds.applies(round.shards <= kFewShards &&
+                               (round.spark_age < kLongSpark || has_other_work));
 }
 
 bool offers_help(Duration took) {
   if (const std::optional<uint64_t> any = whim()) return *any % 4 != 0;
-  return took >= kLeastLag / 3;
+  return kSharedSources.applies(took >= kLeastLag / 3);
 }
 
 size_t sources_to_share(const SourcesLeft& left) {
   if (const std::optional<uint64_t> any = whim()) return *any % (left.waiting + 1);
   // To move a source's input can cost as much as to run it, so the node must be far behind.
   const Duration lag = left.so_far * static_cast<int64_t>(left.waiting) / static_cast<int64_t>(left.begun);
-  return left.waiting < left.begun || lag < kLeastLag ? 0 : (left.waiting + 1) / 2;
+  return kSharedSources.applies(left.waiting >= left.begun && lag >= kLeastLag) ? (left.waiting + 1) / 2 : 0;
 }
 
 std::vector<size_t> owners(size_t shards, size_t founders, const std::vector<bool>& is_able) {

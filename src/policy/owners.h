@@ -8,9 +8,19 @@
 #include <cstddef>
 #include <vector>
 
+#include "base/switch.h"
 #include "base/time.h"
 
 namespace lazuli::policy {
+
+// A small round stays on its maker's node.
+inline Hint kLocalRounds{"local_rounds"};
+
+// A node whose sources have ended takes over some of a slower one.
+inline Hint kSharedSources{"shared_sources"};
+
+// See Note [Spares].
+inline Hint kSpares{"spares"};
 
 struct TableRound {
   size_t shards = 0;

@@ -76,7 +76,7 @@ std::vector<size_t> even_out(std::span<const size_t> homes, std::span<const size
 
 Duration stall_delay(const Stall& stall) {
   constexpr size_t kMostDoublings = 24;
-  if (stall.tasks < stall.width) return {};
+  if (!kStalls || stall.tasks < stall.width) return {};
   if (const std::optional<uint64_t> any = whim()) return *any % 2 == 0 ? Duration{} : kLongestFirstDelay;
   const Duration first = stall.each > Duration{} ? std::min(stall.each / kFirstDelayParts, kLongestFirstDelay)
                                                  : kLongestFirstDelay;

@@ -1,4 +1,5 @@
-// Where a spark should run, and when. docs/scheduling.md has the reasons. See Note [Policies].
+// Where a spark should run, and when. docs/scheduling.md has the reasons. See Note [Policies] and Note
+// [Hints].
 #pragma once
 
 #include <cstddef>
@@ -6,9 +7,42 @@
 #include <span>
 #include <vector>
 
+#include "base/switch.h"
 #include "base/time.h"
 
 namespace lazuli::policy {
+
+// A spark goes to the node that has its input.
+inline Hint kFollowing{"following"};
+// The first spark to use an input that all share is also sent to it.
+inline constexpr size_t kPlacementsToJudge = 2;
+// Each costs a few microseconds. They are renewed by a placement, and one by one with work.
+inline constexpr Duration kWorkPerLook = 25us;
+inline constexpr int64_t kSparksWatched = 256;
+inline constexpr size_t kSparksLearnt = 8;
+// The root's first list after so long ends its run, in case it is the first to have its inputs elsewhere.
+inline constexpr Duration kGapBeforeShowing = 500us;
+
+// A spark with a large input here is lent only if it runs for longer than that takes to move.
+inline Hint kBallast{"ballast"};
+inline constexpr Duration kLeastBallastWait = 2ms;
+inline constexpr size_t kLightObjects = 256;
+// Beyond these, an input's size is estimated.
+inline constexpr size_t kMostWeighingSteps = 16384;
+inline constexpr size_t kSearchedObjects = 1024;
+
+// The sparks inside a stolen branch do not go back to their data.
+inline Hint kLoot{"loot"};
+inline constexpr size_t kMostLootBranches = 64;
+
+// See Note [Dealing].
+inline Hint kDealing{"dealing"};
+// A shorter round gains less than a move would cost it.
+inline constexpr Duration kLeastDealtRound = 2ms;
+
+// See Note [Stalls].
+inline Hint kStalls{"stalls"};
+inline constexpr size_t kStalledKindsAtOnce = 16;
 
 // The index of the node that a spark should go to, given how many bytes of its input each has. It stays
 // unless one has more than are `here`, and a good part of all.

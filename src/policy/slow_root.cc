@@ -16,6 +16,7 @@ double share_of(SlowRoot::Use use) { return use.had / use.wanted; }
 }  // namespace
 
 Duration SlowRoot::note(Use root, Use others, Time now) {
+  if (!kSlowRoot) return {};
   const Reading reading{root, others, now};
   // The sum falls when a node is lost.
   if (!last_ || others.wanted < last_->others.wanted) last_ = healthy_ = reading;

@@ -4,9 +4,12 @@
 
 #include <optional>
 
+#include "base/switch.h"
 #include "base/time.h"
 
 namespace lazuli::policy {
+
+inline Hint kSlowRoot{"slow_root"};
 
 class SlowRoot {
  public:

@@ -1,18 +1,10 @@
 // What the loop asks of a Scheduler in order to deal with other nodes.
 #include <algorithm>
 
+#include "policy/stealing.h"
 #include "sched/scheduler.h"
 
 namespace lazuli::sched {
-namespace {
-
-// When a search ends, each evaluator has wasted about the time for which it may be out of order. So that is a
-// part of the search's age.
-constexpr int kReorderParts = 48;
-constexpr Duration kLeastReorderTime = 3ms;
-constexpr Duration kLongestReorderTime = 20ms;
-
-}  // namespace
 
 Scheduler::Load Scheduler::load() const {
   Load load{.ready = tasks_.ready(),
@@ -33,7 +25,8 @@ Scheduler::Load Scheduler::load() const {
 }
 
 Duration Scheduler::reorder_time(Time now) const {
-  return std::clamp((now - calm_since_.load()) / kReorderParts, kLeastReorderTime, kLongestReorderTime);
+  return std::clamp((now - calm_since_.load()) / policy::kReorderParts, policy::kLeastReorderTime,
+                    policy::kLongestReorderTime);
 }
 
 Duration Scheduler::worked() const {

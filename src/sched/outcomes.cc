@@ -2,6 +2,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "policy/lending.h"
+#include "policy/placement.h"
+#include "policy/threads.h"
 #include "sched/local/thunks.h"
 #include "sched/scheduler.h"
 
@@ -9,24 +12,6 @@ namespace lazuli::sched {
 namespace {
 
 using machine::Outcome;
-
-// For other nodes, a run may be cut short by a spark once in this long, and a few times in a row.
-constexpr Duration kPromptLookCost = 250us;
-constexpr Duration kPromptLookCredit = 500us;
-// Likewise, while none of them has been given anything.
-constexpr Duration kFruitlessLookCost = 4ms;
-// The root's first list after so long ends its run, in case it is the first to have its inputs elsewhere.
-constexpr Duration kGapBeforeShowing = 500us;
-constexpr Duration kLongCredit = 20ms;
-// What these cost the evaluators that have useful work. See Note [Allowance].
-constexpr Duration kStartCost = 400ns;
-constexpr Duration kShowCost = 1us;
-constexpr Duration kBlockCost = 5us;
-// The rest of a list of sparks is shown at once, this long after its first.
-constexpr Duration kShowDelay = 3us;
-constexpr Duration kLeastRepayment = 50us;
-// After a spark that has taken this long, a look at the ready tasks costs little.
-constexpr Duration kShortestLooking = 20us;
 
 bool is_list(std::span<const machine::Spark> made) {
   return made.size() > 1 && made.front().depth_words == made.back().depth_words;
@@ -39,7 +24,7 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   const bool is_first_run = task.ran.load(std::memory_order_relaxed) == Duration{};
   const Value goal = is_first_run ? machine_.task(task.id).value : Value{};
   if (is_first_run && !task.grain) task.began_at = now;
-  const bool shows_nodes = has_sleepers_ && now >= next_prompt_look_.load();
+  const bool shows_nodes = has_sleepers_ && policy::kPromptLooks.applies(now >= next_prompt_look_.load());
   // A list that is to be placed is shown whole, so that the loop stops the others once for it.
   const bool awaits_list = ballast_.expects_list();
   if (awaits_list) self.hides_sparks.store(false, std::memory_order_relaxed);
@@ -55,7 +40,8 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   const Outcome outcome = machine_.run_slice(task.id);
   task.born_old_bytes += machine_.heap().own_born_old_bytes() - born_old_bytes;
   if (task.is_root) root_sparks_ += machine_.sparks().created() - created;
-  if (task.is_root && machine_.sparks().created() != created) next_root_list_ = now + kGapBeforeShowing;
+  if (task.is_root && machine_.sparks().created() != created)
+    next_root_list_ = now + policy::kGapBeforeShowing;
   machine_.set_yields_at_spark(false);
   machine_.sparks().set_awaits_list(false);
   const Time start = std::exchange(now, clock_.after_work(now, machine_.safe_points_passed()));
@@ -69,8 +55,8 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   if (const size_t length = machine_.sparks().take_list(); length > 0 && has_peers_)
     note_list(length, Tasks::urgency(task) == Urgency::kDemanded);
   if (made_sparks && shows_nodes)
-    next_prompt_look_ = std::max(next_prompt_look_.load(), now - kPromptLookCredit) +
-                        (are_peers_at_work_ ? kPromptLookCost : kFruitlessLookCost);
+    next_prompt_look_ = std::max(next_prompt_look_.load(), now - policy::kPromptLookCredit) +
+                        (are_peers_at_work_ ? policy::kPromptLookCost : policy::kFruitlessLookCost);
   if (evaluators_.size() > 1) pay(task, outcome, took, now);
 
   if (outcome.kind == Outcome::Kind::Finished || outcome.kind == Outcome::Kind::Failed) {
@@ -118,23 +104,24 @@ void Scheduler::pay(const TaskRecord& task, const Outcome& outcome, Duration too
   const bool has_blocked = outcome.kind == Outcome::Kind::Blocked && outcome.value.kind() != Kind::Remote;
   // Tasks that only hand work to and fro must not keep every spark from starting.
   if (has_blocked && ((task.grain && !task.has_blocked) || allowance_.next_start() + 32ms < now))
-    allowance_.charge(kBlockCost, now);
+    allowance_.charge(policy::kBlockCost, now);
   // Just after a task has changed hands, its time goes on cache misses.
   const Duration work = std::max(took - machine_.take_waited(), Duration{});
-  self.resumed_in_vain = has_blocked && task.has_blocked && work < kBlockCost;
-  self.unpaid_work +=
-      has_blocked || task.has_blocked ? std::max(work - kBlockCost, Duration{}) : work - kStartCost;
-  if (self.unpaid_work >= kLeastRepayment) allowance_.repay(std::exchange(self.unpaid_work, {}), now);
-  if (self.unpaid_work <= -kLeastRepayment / 4) allowance_.charge(-std::exchange(self.unpaid_work, {}), now);
+  self.resumed_in_vain = has_blocked && task.has_blocked && work < policy::kBlockCost;
+  self.unpaid_work += has_blocked || task.has_blocked ? std::max(work - policy::kBlockCost, Duration{})
+                                                      : work - policy::kStartCost;
+  if (self.unpaid_work >= policy::kLeastRepayment) allowance_.repay(std::exchange(self.unpaid_work, {}), now);
+  if (self.unpaid_work <= -policy::kLeastRepayment / 4)
+    allowance_.charge(-std::exchange(self.unpaid_work, {}), now);
 
   if (outcome.kind != Outcome::Kind::Yielded || self.hides_sparks || machine_.was_interrupted() ||
       machine_.heap().should_stop())
     return;
   // Waking a thread takes far longer than the rest.
   const Time start = std::exchange(now, clock_.read(now));
-  allowance_.charge(kShowCost + std::min(now - start, 20 * kShowCost), now);
+  allowance_.charge(policy::kShowCost + std::min(now - start, 20 * policy::kShowCost), now);
   self.has_shown = true;
-  if (ask_at_.load() == kNever) ask_at_ = now + kShowDelay;
+  if (ask_at_.load() == kNever) ask_at_ = now + policy::kShowDelay;
 }
 
 bool Scheduler::publish_sparks(TaskRecord& task, Duration took, Time now) {
@@ -187,7 +174,8 @@ bool Scheduler::note_sparks(std::span<const machine::Spark> made, const Rank& pa
 }
 
 bool Scheduler::is_dealt(uint32_t code) const {
-  return ballast_.is_in_rounds(code) && ballast_.follows_data(code) && !ballast_.seldom_leaves(code);
+  return policy::kDealing && ballast_.is_in_rounds(code) && ballast_.follows_data(code) &&
+         !ballast_.seldom_leaves(code);
 }
 
 void Scheduler::note_list(size_t length, bool is_demanded) {
@@ -239,7 +227,7 @@ void Scheduler::on_ended(TaskRecord& task, const Outcome& outcome, Duration took
   Evaluator& self = own();
   if (task.grain) {
     const Duration total = work_of(task, took, now);
-    if (total > kShortestLooking) self.next_look = {};
+    if (total > policy::kShortestLooking) self.next_look = {};
     self.timings.record(*task.grain, total);
     if (tasks_.stalls().on_ended(*task.grain)) held_sparks_ = 0;
   }
@@ -262,9 +250,9 @@ void Scheduler::on_ended(TaskRecord& task, const Outcome& outcome, Duration took
 void Scheduler::share_with_long(Band band, Duration took) {
   Duration& owed = own().owed_to_long;
   if (band == Band::kLong) {
-    owed = std::max(owed - took, -kLongCredit);
+    owed = std::max(owed - took, -policy::kLongCredit);
   } else if (band == Band::kRanked && tasks_.waiting(Band::kLong) > 0) {
-    owed = std::min(owed + took, kLongCredit);
+    owed = std::min(owed + took, policy::kLongCredit);
   }
 }
 

@@ -18,36 +18,15 @@
 #include <cmath>
 #include <utility>
 
+#include "policy/placement.h"
+#include "policy/threads.h"
 #include "sched/local/thunks.h"
 
 namespace lazuli::sched {
 namespace {
 
-// Short tasks run one after another for this long before the loop's evaluator looks at its messages, or
-// another at the node's other jobs.
-constexpr Duration kLoopBurst = 100us;
-constexpr Duration kBurst = 1ms;
-constexpr Duration kUrgentTurn = 1ms;
-constexpr Duration kLongTurn = 20ms;
-// Between looks at the ready tasks.
-constexpr Duration kLookInterval = 200us;
-// A spark is ripe after this part of reorder_time(). A busy evaluator looks for ripe ones half as often.
-constexpr int kRipeParts = 3;
-constexpr int kOrderedRipeParts = 24;
-// What a thief takes of a list of short sparks.
-constexpr Duration kStolenTime = 200us;
-constexpr Duration kStealTime = 3us;
-constexpr size_t kMaxStolenSparks = 1024;
-
-// See Note [Started work]. The counts are for each evaluator.
-constexpr size_t kMaxDisplaced = 16;
-constexpr int kShorterBy = 4;
-constexpr Duration kUnknownSparkTime = 1s;
 // For the whole node. They cost only memory: a chain of them is the stack that one processor would have.
 constexpr size_t kMaxBlocked = size_t{1} << 16;
-
-// A long buffer of large elements must not grow.
-constexpr size_t kMaxScoutingBytes = size_t{32} << 20;
 
 }  // namespace
 
@@ -116,12 +95,13 @@ Scheduler::Backlog Scheduler::backlog(const Tasks::Outlook& outlook, const TaskR
 
 Duration Scheduler::longest_beside(const Backlog& backlog) const {
   return backlog.least_run /
-         (int64_t{kShorterBy} << std::min<size_t>((backlog.count - 1) / evaluators_.size(), 32));
+         (int64_t{policy::kShorterBy} << std::min<size_t>((backlog.count - 1) / evaluators_.size(), 32));
 }
 
 bool Scheduler::may_start(const Group& group, const Backlog& backlog) const {
-  return backlog.count == 0 || (!pipelines_.is_producer(group) &&
-                                expected_time(group).value_or(kUnknownSparkTime) < longest_beside(backlog));
+  return backlog.count == 0 ||
+         (!pipelines_.is_producer(group) &&
+          expected_time(group).value_or(policy::kUnknownSparkTime) < longest_beside(backlog));
 }
 
 Time Scheduler::next_work(Time now) {
@@ -158,7 +138,7 @@ void Scheduler::release() {
 Time Scheduler::run(Time now) {
   Evaluator& self = own();
   const bool is_loop = heap::this_evaluator() == 0;
-  const Time end = now + (is_loop ? kLoopBurst : kBurst);
+  const Time end = now + (is_loop ? policy::kLoopBurst : policy::kBurst);
   do {
     if (machine_.heap().needs_collection() || machine_.heap().should_stop()) {
       machine_.safe_point();
@@ -194,7 +174,8 @@ TaskRecord* Scheduler::choose(Time now) {
   // caught up with its producer would take turns with it for every element.
   const bool defers = std::exchange(own().has_woken, false) && task != nullptr && idle_ > 0;
   if (tasks_.waiting(Band::kUrgent) > 0 && !defers && !tasks_.should_finish_held() &&
-      (!is_urgent || task->ran_this_turn >= kUrgentTurn || (tasks_.has_fresh_urgent() && idle_ == 0))) {
+      (!is_urgent || task->ran_this_turn >= policy::kUrgentTurn ||
+       (tasks_.has_fresh_urgent() && idle_ == 0))) {
     if (TaskRecord* urgent = tasks_.take(Band::kUrgent)) return urgent;
   }
   if (is_urgent) return task;
@@ -224,7 +205,7 @@ TaskRecord* Scheduler::choose(Time now) {
 
 TaskRecord* Scheduler::look_around(Time now) {
   Evaluator& self = own();
-  self.next_look = now + kLookInterval;
+  self.next_look = now + policy::kLookInterval;
   TaskRecord* const held = tasks_.held();
   const Tasks::Outlook outlook = tasks_.outlook();
   self.ranked_seen = outlook.ranked;
@@ -236,7 +217,7 @@ TaskRecord* Scheduler::look_around(Time now) {
   };
   const auto take_long = [&] {
     if (!holds_long) return take(Band::kLong);
-    return held->ran_alone - kLongTurn < outlook.least_long_run ? held : take(Band::kLong);
+    return held->ran_alone - policy::kLongTurn < outlook.least_long_run ? held : take(Band::kLong);
   };
   if (waiting_long.count > 0 && self.owed_to_long > Duration{}) return take_long();
 
@@ -244,7 +225,7 @@ TaskRecord* Scheduler::look_around(Time now) {
       held != nullptr && !holds_long && !(outlook.earliest && outlook.earliest->is_before(held->turn_rank()));
   const Rank* first = holds_first ? &held->turn_rank() : (outlook.earliest ? &*outlook.earliest : nullptr);
   const size_t most_displaced =
-      are_peers_at_work_ && !is_ordered(now) ? 1 : kMaxDisplaced * evaluators_.size();
+      are_peers_at_work_ && !is_ordered(now) ? 1 : policy::kMaxDisplaced * evaluators_.size();
   // No other node can help with a task that makes no sparks. If all are needed, putting it off might leave it
   // for last.
   const bool may_displace =
@@ -261,23 +242,23 @@ TaskRecord* Scheduler::look_around(Time now) {
 
 std::optional<Sparks::Taken> Scheduler::find_spark(const Rank* before, const Backlog& backlog, Time now) {
   Evaluator& self = own();
-  self.batch_ends = now + 2 * kStolenTime;
+  self.batch_ends = now + 2 * policy::kStolenTime;
   std::optional<Duration> ripe_after;
   if (now >= self.next_probe || (before == nullptr && sparks_.size_of(heap::this_evaluator()) == 0)) {
-    ripe_after = reorder_time(now) / (is_ordered(now) ? kOrderedRipeParts : kRipeParts);
+    ripe_after = reorder_time(now) / (is_ordered(now) ? policy::kOrderedRipeParts : policy::kRipeParts);
     self.next_probe = now + *ripe_after * 2;
   }
   const auto batch = [&](const Group& group) -> size_t {
     const std::optional<Duration> each = self.timings.expect(group.key(), grains_);
-    if (!each) return 1;
+    if (!policy::kThreadBatches || !each) return 1;
     // Steals from one queue come one after another, so a short list ends soonest if all its steals take as
     // long as one batch.
-    const double steals_each = seconds(kStealTime) / std::max(seconds(*each), 1e-9);
+    const double steals_each = seconds(policy::kStealTime) / std::max(seconds(*each), 1e-9);
     const auto least =
         static_cast<size_t>(std::lround(std::sqrt(static_cast<double>(group.size()) * steals_each)));
     const size_t share = group.size() / std::max<size_t>(idle_.load(std::memory_order_relaxed) + 1, 2);
-    return std::min(
-        {static_cast<size_t>(kStolenTime / std::max(*each, 1ns)), std::max(share, least), kMaxStolenSparks});
+    return std::min({static_cast<size_t>(policy::kStolenTime / std::max(*each, 1ns)), std::max(share, least),
+                     policy::kMaxStolenSparks});
   };
   const auto is_free = [&](const Group& group) {
     // One that is earlier than a task that can run is needed sooner, whatever its kind waits for.
@@ -316,14 +297,17 @@ TaskRecord* Scheduler::start(Sparks::Taken spark, Time now) {
 // A long look is kept for samples, and for the kinds of spark that have left before.
 bool Scheduler::may_leave(Value thunk, uint32_t code, bool is_sample) const {
   constexpr size_t kLongLook = 24;
-  return !ballast_.seldom_leaves(code) &&
-         reads_absent_data(thunk, is_sample || ballast_.follows_data(code) ? kLongLook : 0);
+  return policy::kFollowing && !ballast_.seldom_leaves(code) &&
+         reads_absent_data(
+             thunk, policy::kFollowing.applies(is_sample || ballast_.follows_data(code)) ? kLongLook : 0);
 }
 
 // The node has nothing to run or to give, and could make more sparks.
 void Scheduler::start_scout(Time now) {
-  const bool is_wanted = has_sleepers_ || (evaluators_.size() > 1 && allowance_.may_show_sparks(now));
-  if (!is_wanted || is_full_ || drops_sparks_ || machine_.heap().statistics().live_bytes >= kMaxScoutingBytes)
+  const bool is_wanted =
+      policy::kScouts.applies(has_sleepers_ || (evaluators_.size() > 1 && allowance_.may_show_sparks(now)));
+  if (!is_wanted || is_full_ || drops_sparks_ ||
+      machine_.heap().statistics().live_bytes >= policy::kMaxScoutingBytes)
     return;
   if (const std::optional<Value> scout = machine_.sparks().scout()) tasks_.begin(*scout, Rank::last());
 }

@@ -16,6 +16,7 @@
 
 #include "machine/machine.h"
 #include "net/peer.h"
+#include "policy/stealing.h"
 #include "sched/clock.h"
 #include "sched/local/allowance.h"
 #include "sched/local/grains.h"
@@ -173,7 +174,9 @@ class Scheduler {
   // What is expected of the sparks that are starting. Zero if that is unknown.
   [[nodiscard]] Duration spark_time() const { return last_spark_time_; }
   // Whether the order of sparks matters, since the search may end before it has needed them all.
-  [[nodiscard]] bool is_ordered(Time now) const { return may_stop_early_ || is_wasteful(now); }
+  [[nodiscard]] bool is_ordered(Time now) const {
+    return policy::kReordering.applies(may_stop_early_ || is_wasteful(now));
+  }
   // How long a batch of earlier work should take.
   [[nodiscard]] Duration reorder_time(Time now) const;
   // How long its busiest evaluator has run tasks. Upkeep is paced by this, since other jobs may take most of

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "policy/placement.h"
 #include "sched/scheduler.h"
 
 namespace lazuli::sched {
@@ -30,7 +31,8 @@ void Scheduler::add_borrowed(const Batch& batch, const net::Peer& lender, Time n
   const Arrival arrival{batch.hops > 0 && batch.hops < kMaxHops ? &lender : nullptr, batch.hops};
   own().next_look = now;
   held_sparks_ = 0;
-  if (batch.hops == 0 && batch.thunks.size() == 1 && SparkQueue::is_waiting(batch.thunks.front()))
+  if (policy::kLoot && batch.hops == 0 && batch.thunks.size() == 1 &&
+      SparkQueue::is_waiting(batch.thunks.front()))
     loot_.add(batch.thunks.front().header().low(), batch.runs.back().rank);
   auto thunk = batch.thunks.begin();
   for (const Batch::Run& run : batch.runs) {
@@ -138,7 +140,7 @@ bool Scheduler::stays(const Rank& rank, Value thunk, Value sibling, const Arriva
 
 bool Scheduler::leave_for_data(const Rank& rank, Value thunk, Value sibling, const Arrival& arrival) {
   if (!SparkQueue::is_waiting(thunk)) return false;
-  const std::optional<net::Peer> home = loot_.has(thunk.header().low(), rank)
+  const std::optional<net::Peer> home = !policy::kFollowing || loot_.has(thunk.header().low(), rank)
                                             ? std::nullopt
                                             : listener_.place_for(thunk, sibling, arrival.sender);
   home ? send_to(*home, rank, thunk, arrival.hops + 1) : ballast_.on_unplaced(thunk.header().low());
@@ -158,11 +160,10 @@ void Scheduler::deal(const Notes::Spark& spark, Value sibling, Time now) {
 }
 
 void Scheduler::end_list(const Notes::List& list) {
-  // A shorter round gains less than a move would cost it.
-  constexpr Duration kLeastRound = 2ms;
   const Duration work =
       grains_.mean_at_any_depth(list.code).value_or(Duration{}) * static_cast<int64_t>(list.length);
-  dealer_.end_list(list.code, work > kLeastRound * std::ssize(evaluators_));
+  dealer_.end_list(list.code,
+                   policy::kDealing.applies(work > policy::kLeastDealtRound * std::ssize(evaluators_)));
 }
 
 void Scheduler::send_to(const net::Peer& node, const Rank& rank, Value thunk, uint32_t hops) {

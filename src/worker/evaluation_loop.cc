@@ -1,16 +1,14 @@
 // What the loop does for a run: its messages, its timers and its upkeep.
 #include <algorithm>
 
+#include "policy/stealing.h"
+#include "policy/threads.h"
 #include "store/store_error.h"
 #include "worker/evaluation.h"
 
 namespace lazuli::worker {
 namespace {
 
-// While a node has more work, the results of short sparks gather for this long, and go in one message.
-constexpr Duration kWriteBackDelay = 8ms;
-// In a search that may stop early, one of them may make all that work useless.
-constexpr Duration kOrderedWriteBackDelay = 500us;
 // A timer may be put off to a routine pause, but a step that is due at once may not: a task can be waiting
 // for it, as for each of the messages that a node sends itself in a repair.
 constexpr Time kAtOnce{};
@@ -63,7 +61,7 @@ void Evaluation::on_bulk(const net::Message& message, Time now) {
 
 void Evaluation::on_shard_message(const net::Message& message, Time now) {
   if (sched::ShardCourier::needs_pause(message.bytes)) {
-    next_graph_step_ = std::min(next_graph_step_, now + kWriteBackDelay);
+    next_graph_step_ = std::min(next_graph_step_, now + policy::kWriteBackDelay);
     return perform(Activity::kCommunicating, now,
                    [&] { courier_.on_message(message.from, message.bytes, now_); });
   }
@@ -79,7 +77,7 @@ void Evaluation::on_message(const net::Message& message, Time now) {
     return on_shard_message(message, now);
   perform(Activity::kCommunicating, now, [&] {
     if (message.channel != net::Channel::kGraph) {
-      next_graph_step_ = std::min(next_graph_step_, now_ + kWriteBackDelay);
+      next_graph_step_ = std::min(next_graph_step_, now_ + policy::kWriteBackDelay);
       return stealing_.on_message(message.from, message.bytes, now_);
     }
     next_graph_step_ = kAtOnce;
@@ -185,7 +183,7 @@ void Evaluation::attend(Time& now) {
   if (ending_) return;
   const std::optional<sched::CoreUse> use = core_meter_.sample(timeline_.own_totals().busy());
   crowding_.step(use, now);
-  if (use && pace_.note(*use, context_.clock)) stealing_.on_pace(pace_, now);
+  if (policy::kStragglers && use && pace_.note(*use, context_.clock)) stealing_.on_pace(pace_, now);
   stealing_.rest_until(crowding_.rests_until());
   next_timer_ = std::min(stealing_.step(now), bundles_.due());
   used_bytes_ = guard_.used_bytes();
@@ -210,8 +208,10 @@ void Evaluation::follow_evaluators(uint8_t news, Time& now) {
     scheduler_.settle(now_);
     if (ending_) return;
     guard_.step(room_bytes_, now_);
-    const bool can_wait = (news & (kRanUrgently | kChanged)) == 0 && !guard_.is_waiting();
-    const Duration delay = scheduler_.is_ordered(now_) ? kOrderedWriteBackDelay : kWriteBackDelay;
+    const bool can_wait =
+        policy::kGatheredResults && (news & (kRanUrgently | kChanged)) == 0 && !guard_.is_waiting();
+    const Duration delay =
+        scheduler_.is_ordered(now_) ? policy::kOrderedWriteBackDelay : policy::kWriteBackDelay;
     next_graph_step_ = std::min(next_graph_step_, can_wait ? now_ + delay : now_);
   });
 }
@@ -233,7 +233,7 @@ void Evaluation::send(const net::Peer& to, std::string bytes, net::Priority prio
 }
 
 void Evaluation::send_steal(const net::Peer& to, std::string bytes) {
-  next_graph_step_ = std::min(next_graph_step_, now_ + kWriteBackDelay);  // It may hold a loan.
+  next_graph_step_ = std::min(next_graph_step_, now_ + policy::kWriteBackDelay);  // It may hold a loan.
   contacts_.try_emplace(to);
   const net::Channel channel = is_hint(bytes) ? net::Channel::kHints : net::Channel::kSched;
   context_.node.send(to, channel, std::move(bytes), net::Priority::kUrgent);

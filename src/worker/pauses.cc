@@ -1,17 +1,9 @@
 #include "worker/pauses.h"
 
 #include <algorithm>
+#include "policy/threads.h"
 
 namespace lazuli::worker {
-namespace {
-
-// Going on again costs something too, which the loop cannot see.
-constexpr Duration kLeastCost = 5us;
-// An evaluator that has lost its core must not put upkeep off for long.
-constexpr Duration kMostCost = 250us;
-constexpr int kSmoothing = 4;
-
-}  // namespace
 
 void Pauses::begin(Time& now) {
   if (stop_) return;
@@ -21,7 +13,9 @@ void Pauses::begin(Time& now) {
   collected_before_ = heap_.statistics().collection_time;
   stop_.emplace(heap_);
   now = clock_.read(now);
-  cost_ += (std::clamp(length(now), kLeastCost, kMostCost) - cost_) / kSmoothing;
+  if (policy::kSpacedPauses)
+    cost_ += (std::clamp(length(now), policy::kLeastPauseCost, policy::kMostPauseCost) - cost_) /
+             policy::kPauseSmoothing;
   ++count_;
 }
 

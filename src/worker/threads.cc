@@ -10,14 +10,11 @@
 #include <system_error>
 
 #include "heap/world.h"
+#include "policy/threads.h"
 
 namespace lazuli::worker {
 namespace {
 
-// Waking every thread takes a quarter of a millisecond, which rounds of a few milliseconds would pay each
-// time.
-constexpr Duration kSearchTime = 1ms;
-constexpr Duration kContendedSearchTime = 50us;
 // Whoever has the work may be waiting for this core.
 constexpr Duration kYieldInterval = 10us;
 constexpr int kPausesPerLook = 8;
@@ -75,9 +72,10 @@ void Threads::work(Thread& self) {
 
 bool Threads::search() {
   Time time = now();
-  if (cores_.is_short() && !cores_.has_core()) return cores_.next_work(time) <= time;
+  if (!policy::kSpinning || (cores_.is_short() && !cores_.has_core())) return cores_.next_work(time) <= time;
   Time next_yield = time + kYieldInterval;
-  for (const Time start = time; time < start + (cores_.is_contended() ? kContendedSearchTime : kSearchTime);
+  for (const Time start = time;
+       time < start + (cores_.is_contended() ? policy::kContendedSpinTime : policy::kSpinTime);
        time = now()) {
     if (cores_.next_work(time) <= time) return true;
     for (int pause = 0; pause < kPausesPerLook; ++pause) cpu_relax();

@@ -1,4 +1,5 @@
-add_library(simulation STATIC cluster.cc observer.cc program.cc scenario.cc shapes.cc sim_node.cc sim_worker.cc)
+add_library(simulation STATIC cluster.cc hint_trial.cc observer.cc program.cc scenario.cc shapes.cc sim_node.cc
+                              sim_worker.cc)
 target_include_directories(simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_compile_definitions(simulation PUBLIC LAZULI_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
                                               LAZULI_COMPILER_CACHE="${CMAKE_CURRENT_BINARY_DIR}/cache")
@@ -51,6 +52,9 @@ add_test(NAME simulation_costly_cell COMMAND simulate --seeds 1000 --faults none
 add_test(NAME simulation_minimise COMMAND simulate --seeds 120 --faults rollbacks-and-any --shapes minimise)
 add_test(NAME simulation_policies_off COMMAND simulate --first 1000 --seeds 100 --policies off)
 add_test(NAME simulation_policies_random COMMAND simulate --first 2000 --seeds 200 --policies random)
+add_test(NAME simulation_each_hint COMMAND simulate --first 4000 --seeds 400 --hints each)
+add_test(NAME simulation_random_hints COMMAND simulate --first 5000 --seeds 200 --hints random)
+add_test(NAME simulation_random_hints_tables COMMAND simulate --seeds 100 --hints random --shapes tables)
 
 foreach(subject rollback scheduling memory spill memo laziness delivery search lone_node worker_death tables)
   add_executable(${subject}_test ${subject}_test.cc)

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "simulation/hint_trial.h"
+
 namespace lazuli::simulation {
 namespace {
 
@@ -18,6 +20,7 @@ SimNode::SimNode(net::Transport& network, node::Settings settings, std::optional
     : network_(network),
       slice_(slice),
       safe_points_per_slice_(settings.safe_points_per_run),
+      seed_(seed),
       random_(seed),
       evaluators_(settings.evaluators),
       order_(settings.evaluators),
@@ -26,6 +29,7 @@ SimNode::SimNode(net::Transport& network, node::Settings settings, std::optional
 }
 
 Time SimNode::step(Time now) {
+  HintTrial::turn_to(seed_);
   const auto send_due = [&] {
     for (; !outbox_.empty() && outbox_.front().due <= now; outbox_.pop_front()) {
       Outgoing& message = outbox_.front();

@@ -107,6 +107,7 @@ class SimNode : public net::Process,
   net::Transport& network_;
   std::optional<Duration> slice_;
   uint64_t safe_points_per_slice_;
+  uint64_t seed_;
   std::mt19937_64 random_;
   std::vector<Evaluator> evaluators_;
   std::vector<size_t> order_;

@@ -19,6 +19,7 @@
 #include "base/error.h"
 #include "policy/whim.h"
 #include "simulation/cluster.h"
+#include "simulation/hint_trial.h"
 #include "simulation/scenario.h"
 #include "store/encoding.h"
 
@@ -42,6 +43,7 @@ struct Options {
   std::string shapes;
   Faults faults = Faults::kMixed;
   policy::Temper temper = policy::Temper::kReasoned;
+  HintTrial::Kind hints = HintTrial::Kind::kNone;
   size_t workers = std::min<size_t>(std::thread::hardware_concurrency(), 8);
   bool has_snapshots = true;
   bool is_verbose = false;
@@ -104,6 +106,7 @@ void work(const Options& options, const std::vector<Shape>& shapes, Progress& pr
     const std::clock_t start = std::clock();
     setitimer(ITIMER_PROF, &kProcessorTimePerSeed, nullptr);
     const policy::ScopedTemper temper(options.temper, seed);
+    const HintTrial hints(options.hints, seed);
     const Verdict verdict = run_scenario(seed, shapes[seed % shapes.size()], options.faults, announce);
     if (const double took = static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
         took > desk.slowest_seconds) {
@@ -139,7 +142,7 @@ void work(const Options& options, const std::vector<Shape>& shapes, Progress& pr
         "seed {}: {} after {:.3f} s, {} stolen, {} repairs, {} restarts, {} events, trace {:016x}. {}\n",
         seed, verdict.problem.empty() ? "right" : verdict.problem, seconds(verdict.time),
         stats.sparks_stolen(), stats.repairs(), stats.restarts(), verdict.events, verdict.fingerprint,
-        verdict.story);
+        verdict.story + hints.description());
   }
 }
 
@@ -218,6 +221,11 @@ int main(int argc, char** argv) {
   const std::map<std::string, Temper> tempers{{"off", Temper::kOff}, {"random", Temper::kRandom}};
   app.add_option("--policies", options.temper, "Turn every policy off, or make it random")
       ->transform(CLI::CheckedTransformer(tempers));
+  using Trial = lazuli::simulation::HintTrial::Kind;
+  const std::map<std::string, Trial> trials{{"each", Trial::kEach}, {"random", Trial::kRandom}};
+  app.add_option("--hints", options.hints,
+                 "Turn each hint off, and force it on, in turn; or set them at random on each node")
+      ->transform(CLI::CheckedTransformer(trials));
   app.add_option("--workers", options.workers, "Processes")
       ->check(CLI::Range(size_t{1}, lazuli::simulation::kMaxWorkers));
   app.add_flag("!--no-snapshots", options.has_snapshots,

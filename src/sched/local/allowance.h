@@ -14,37 +14,34 @@
 
 #include "base/spin_lock.h"
 #include "base/time.h"
+#include "policy/threads.h"
 
 namespace lazuli::sched {
 
 class Allowance {
  public:
   void charge(Duration cost, Time now) {
+    if (!policy::kAllowance) return;
     const std::scoped_lock guard(lock_);
-    clear_at_.store(std::max(clear_at(), now) + kParts * cost, std::memory_order_relaxed);
+    clear_at_.store(std::max(clear_at(), now) + policy::kAllowanceParts * cost, std::memory_order_relaxed);
   }
   // An evaluator has run for `work`. With little debt this writes nothing.
   void repay(Duration work, Time now) {
-    if (clear_at() < now + kCredit / 16) return;
+    if (clear_at() < now + policy::kAllowanceCredit / 16) return;
     const std::scoped_lock guard(lock_);
-    worked_until_ = std::max(worked_until_, now - work - kSlack) + work;
+    worked_until_ = std::max(worked_until_, now - work - policy::kAllowanceSlack) + work;
     if (worked_until_ <= now) return;
-    clear_at_.store(clear_at() - kParts * (worked_until_ - now), std::memory_order_relaxed);
+    clear_at_.store(clear_at() - policy::kAllowanceParts * (worked_until_ - now), std::memory_order_relaxed);
     worked_until_ = now;
   }
 
   // Showing sparks stops first, so that those which have been shown can still start.
-  [[nodiscard]] bool may_show_sparks(Time now) const { return clear_at() <= now + kCredit / 2; }
-  [[nodiscard]] Time next_start() const { return clear_at() - kCredit; }
+  [[nodiscard]] bool may_show_sparks(Time now) const {
+    return clear_at() <= now + policy::kAllowanceCredit / 2;
+  }
+  [[nodiscard]] Time next_start() const { return clear_at() - policy::kAllowanceCredit; }
 
  private:
-  // The clock pays for one part in so many of its time.
-  static constexpr int kParts = 128;
-  // A wavefront must block a row of sparks before it finds any that run side by side.
-  static constexpr Duration kCredit = kParts * 4ms;
-  // Work is reported this late.
-  static constexpr Duration kSlack = 500us;
-
   [[nodiscard]] Time clear_at() const { return clear_at_.load(std::memory_order_relaxed); }
 
   std::atomic<Time> clear_at_{};  // When the clock alone will have paid.

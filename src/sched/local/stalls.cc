@@ -18,7 +18,7 @@ void Stalls::note_start(Count& count, size_t width, Duration each, Time now) {
 void Stalls::on_started(Grains::Key kind, Duration each, Time now) {
   note_start(counts_[slot_of(kind)], width_, each, now);
   note_start(counts_[slot_of(any_depth(kind.code))], width_, each, now);
-  note_start(all_, kKindsAtOnce * width_, each, now);
+  note_start(all_, policy::kStalledKindsAtOnce * width_, each, now);
 }
 
 void Stalls::on_stalled(Grains::Key kind) {

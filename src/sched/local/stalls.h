@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "policy/placement.h"
 #include "sched/local/grains.h"
 
 namespace lazuli::sched {
@@ -36,7 +37,7 @@ class Stalls {
 
   [[nodiscard]] size_t size() const { return all_.tasks.load(std::memory_order_relaxed); }
   // When a spark of any kind may start. Each spark of a recursion may be of a kind of its own.
-  [[nodiscard]] Time admission() const { return release(all_, kKindsAtOnce * width_); }
+  [[nodiscard]] Time admission() const { return release(all_, policy::kStalledKindsAtOnce * width_); }
   [[nodiscard]] bool holds(Grains::Key kind, Time now) const {
     return size() >= width_ && now < std::max(release(counts_[slot_of(kind)], width_),
                                               release(counts_[slot_of(any_depth(kind.code))], width_));
@@ -46,7 +47,6 @@ class Stalls {
   [[nodiscard]] std::vector<Grains::Key> held(Time now) const;
 
  private:
-  static constexpr size_t kKindsAtOnce = 16;
   static constexpr uint64_t kAnyDepth = UINT64_MAX;
   static constexpr int kSlotBits = 5;
 

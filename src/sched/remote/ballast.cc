@@ -9,39 +9,28 @@
 namespace lazuli::sched {
 namespace {
 
-// The first spark to use an input that all share is also sent to it.
-constexpr size_t kPlacementsToJudge = 2;
 constexpr size_t kBytesPerObject = 16;
-// Beyond these, an input's size is estimated.
-constexpr size_t kMostSteps = 16384;
-constexpr Duration kLeastWait = 2ms;
-constexpr size_t kLightObjects = 256;
-// Each costs a few microseconds. They are renewed by a placement, and one by one with work.
-constexpr Duration kWorkPerLook = 25us;
-constexpr int64_t kSparksWatched = 256;
-constexpr size_t kSparksLearnt = 8;
-constexpr size_t kSearchedObjects = 1024;
 constexpr size_t kMaxWeighings = 4096;
 
 }  // namespace
 
 void Ballast::on_placed(Value thunk, bool is_arrival) {
   if (!SparkQueue::is_waiting(thunk)) return;
-  if (is_arrival) sparks_to_learn_ = kSparksLearnt;
-  placements_[thunk.header().low()] += is_arrival ? kPlacementsToJudge : 1;
+  if (is_arrival) sparks_to_learn_ = policy::kSparksLearnt;
+  placements_[thunk.header().low()] += is_arrival ? policy::kPlacementsToJudge : 1;
   unplaced_.erase(thunk.header().low());
   const uint32_t code = thunk.header().low();
-  lists_to_watch_ = kSparksWatched;
-  if (!is_listed(code)) sparks_to_watch_ = kSparksWatched;
+  lists_to_watch_ = policy::kSparksWatched;
+  if (!is_listed(code)) sparks_to_watch_ = policy::kSparksWatched;
 }
 
 // One spark that its maker enters unseen can draw a whole subtree, so a kind that follows its data is watched
 // for as long as that takes a small part of the time.
 void Ballast::on_shown(uint32_t code, Duration took) {
-  const int64_t earned = follows_data(code) ? took / kWorkPerLook : 0;
+  const int64_t earned = follows_data(code) ? took / policy::kWorkPerLook : 0;
   const auto renew = [](std::atomic<int64_t>& left, int64_t more) {
     const int64_t before = left.load(std::memory_order_relaxed);
-    const int64_t after = std::clamp<int64_t>(before + more - 1, 0, kSparksWatched);
+    const int64_t after = std::clamp<int64_t>(before + more - 1, 0, policy::kSparksWatched);
     if (after != before) left.store(after, std::memory_order_relaxed);
   };
   renew(lists_to_watch_, earned);
@@ -61,7 +50,7 @@ void Ballast::on_list(uint32_t code, size_t length) {
 
 bool Ballast::seldom_leaves(uint32_t code) const {
   const auto unplaced = unplaced_.find(code);
-  return unplaced != unplaced_.end() && unplaced->second > kSparksWatched;
+  return unplaced != unplaced_.end() && unplaced->second > policy::kSparksWatched;
 }
 
 // The spark that begins a walk often has code of its own. Those that it makes must not wait to be learnt, or
@@ -70,19 +59,19 @@ void Ballast::on_spark(Value thunk) {
   inputs_.of(thunk, {});
   if (sparks_to_learn_ > 0) {
     --sparks_to_learn_;
-    placements_[thunk.header().low()] += kPlacementsToJudge;
+    placements_[thunk.header().low()] += policy::kPlacementsToJudge;
   }
 }
 
 bool Ballast::follows_data(uint32_t code) const {
   const auto placed = placements_.find(code);
-  return placed != placements_.end() && placed->second >= kPlacementsToJudge;
+  return placed != placements_.end() && placed->second >= policy::kPlacementsToJudge;
 }
 
 // Most such sparks are entered by their maker long before they could go, and weighing one stops every thread.
 bool Ballast::holds_at_first(uint32_t code) const {
   constexpr size_t kLightInARow = 8;
-  if (!follows_data(code)) return false;
+  if (!policy::kBallast || !follows_data(code)) return false;
   const auto light = light_.find(code);
   return light == light_.end() || light->second < kLightInARow;
 }
@@ -94,13 +83,15 @@ bool Ballast::holds(const SparkQueue::Group& group, Duration each, bool is_thief
           policy::affordable_objects(each, group.size() / heap_.evaluators(), now - group.made_at()) &&
       machine::leads_to_spilled(inputs_.of(group.thunk(), group.sibling())))
     return true;
-  const bool follows = follows_data(group.code());
-  if (holds_at_first(group.code()) && group.size() == 1 && now < group.made_at() + kLeastWait) return true;
+  if (!policy::kBallast) return false;
+  const bool follows = policy::kBallast.applies(follows_data(group.code()));
+  if (holds_at_first(group.code()) && group.size() == 1 && now < group.made_at() + policy::kLeastBallastWait)
+    return true;
   if (weighings_.size() >= kMaxWeighings) weighings_.clear();
   Weighing& weighing = weighings_[group.number()];
   if (!weighing.objects || weighing.gone != group.gone()) {
-    const size_t objects = weigh(group.thunk(), group.sibling(), kLightObjects);
-    const bool is_free = objects < kLightObjects || (!follows && !has_spilled_ && !is_spread(group));
+    const size_t objects = weigh(group.thunk(), group.sibling(), policy::kLightObjects);
+    const bool is_free = objects < policy::kLightObjects || (!follows && !has_spilled_ && !is_spread(group));
     if (follows) is_free ? ++light_[group.code()] : light_[group.code()] = 0;
     weighing = {is_free ? 0ns : clock_.processor_time(), group.gone(), is_free ? 0 : objects, now};
   }
@@ -111,15 +102,16 @@ bool Ballast::holds(const SparkQueue::Group& group, Duration each, bool is_thief
     const size_t affordable = policy::affordable_objects(each, group.size() / heap_.evaluators(), wait);
     // A list is longer than a short look shows.
     if (*weighing.objects <= affordable)
-      weighing.objects = weigh(group.thunk(), group.sibling(), std::min(affordable + 1, kMostSteps));
+      weighing.objects =
+          weigh(group.thunk(), group.sibling(), std::min(affordable + 1, policy::kMostWeighingSteps));
     const bool stays = *weighing.objects > affordable;
-    weighing.next = stays ? now + std::max(wait / 2, kLeastWait) : kNever;
+    weighing.next = stays ? now + std::max(wait / 2, policy::kLeastBallastWait) : kNever;
   }
   return weighing.next != kNever;
 }
 
 bool Ballast::is_heavy(Value spark, Value sibling) {
-  return weigh(spark, sibling, kLightObjects) >= kLightObjects;
+  return weigh(spark, sibling, policy::kLightObjects) >= policy::kLightObjects;
 }
 
 // The first spark of a walk is wanted before any of its kind has gone anywhere.
@@ -133,7 +125,7 @@ bool Ballast::is_spread(const SparkQueue::Group& group) {
       continue;
     }
     for (const Value field : value.pointers()) {
-      if (pending_.size() >= kSearchedObjects) break;
+      if (pending_.size() >= policy::kSearchedObjects) break;
       if (!follow(field).is_immediate()) pending_.push_back(follow(field));
     }
   }
@@ -145,7 +137,8 @@ size_t Ballast::weigh(Value spark, Value sibling, size_t most_steps) {
   size_t steps = most_steps;
   size_t bytes = 0;
   for (const Value input : inputs_.of(spark, sibling)) {
-    if (!input.is_evaluated() && input.kind() == Kind::Remote) bytes += kLightObjects * kBytesPerObject;
+    if (!input.is_evaluated() && input.kind() == Kind::Remote)
+      bytes += policy::kLightObjects * kBytesPerObject;
     bytes += estimate_.bytes_behind(input, steps);
   }
   return std::max(most_steps - steps, bytes / kBytesPerObject);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "policy/stealing.h"
 #include "sched/local/spark_queue.h"
 #include "sched/remote/flat_value.h"
 
@@ -15,8 +16,6 @@ namespace {
 constexpr uint8_t kShareSubkind = 2;  // 1 is a graph::Tripwire.
 // Of one free variable or result. Those that all the sparks share may take kMaxFlatBytes.
 constexpr size_t kMaxItemBytes = 256;
-constexpr Duration kAnswerInterval = 8ms;
-constexpr Duration kPatience = 80ms;
 
 bool has_ended(Value value) { return value.is_evaluated() || machine::is_failure(value); }
 
@@ -172,8 +171,8 @@ void Bundles::on_claim(const net::Peer& from, const wire::Claim& claim) {
 std::vector<Value> Bundles::borrow(const net::Peer& lender, const wire::Bundle& bundle, Time now) {
   std::vector<Value> thunks = read_thunks(bundle.thunks());
   if (thunks.empty()) throw Error("malformed bundle: it is empty");
-  if (borrowed_.empty()) next_answer_ = now + kAnswerInterval;
-  borrowed_.push_back({{lender, hold(thunks)}, bundle.number(), now + kPatience});
+  if (borrowed_.empty()) next_answer_ = now + policy::kBundleAnswerInterval;
+  borrowed_.push_back({{lender, hold(thunks)}, bundle.number(), now + policy::kBundlePatience});
   return thunks;
 }
 
@@ -189,7 +188,7 @@ bool Bundles::has_results() const {
 }
 
 void Bundles::answer(Time now) {
-  next_answer_ = now + kAnswerInterval;
+  next_answer_ = now + policy::kBundleAnswerInterval;
   for (Borrowed& bundle : borrowed_) answer_for(bundle, now);
   std::erase_if(borrowed_, [](const Borrowed& bundle) { return bundle.open().empty(); });
 }
@@ -207,7 +206,7 @@ void Bundles::answer_for(Borrowed& bundle, Time now) {
     is_flat ? out.raw(flat.view()) : others.push_back(value);
   }
   if (out.size() == 0) return;
-  bundle.overdue_at = now + kPatience;
+  bundle.overdue_at = now + policy::kBundlePatience;
   wire::Steal message;
   wire::Answer& answer = *message.mutable_answer();
   answer.set_number(bundle.number);

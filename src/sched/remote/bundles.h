@@ -24,6 +24,7 @@
 #include <vector>
 
 #include "graph/global_heap.h"
+#include "policy/stealing.h"
 #include "sched/code_numbers.h"
 #include "sched/steal.pb.h"
 
@@ -61,7 +62,7 @@ class Bundles {
   // For the result of each spark that ends here.
   void on_result(Value result);
   // Whether such results have been flat, so bundles would do.
-  [[nodiscard]] bool are_welcome() const { return flat_results_ >= kFlatResultsToJudge; }
+  [[nodiscard]] bool are_welcome() const { return flat_results_ >= policy::kFlatResultsToJudge; }
   // When answer() should be called, unless the node runs out of work before.
   [[nodiscard]] Time due() const { return borrowed_.empty() ? kNever : next_answer_; }
   // Whether answer() would send anything.
@@ -84,8 +85,6 @@ class Bundles {
     uint64_t number = 0;
     Time overdue_at;
   };
-
-  static constexpr uint32_t kFlatResultsToJudge = 16;
 
   bool write_thunks(ByteWriter& out, std::span<const Value> thunks) const;
   void fetch_common_variables(Value first, Value last);

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "policy/stealing.h"
 #include "sched/members/roster.h"
 #include "sched/remote/core_meter.h"
 
@@ -20,28 +21,24 @@ class Crowding {
   // Other delays, such as a page fault or a pause, must not cause a rest where there are cores enough.
   void set_roster(const Roster& roster, const net::Peer& self, size_t cores) {
     const std::vector<net::Peer> here = roster.on_machine_of(self);
-    is_possible_ = here.size() / kCrowded > cores;
+    is_possible_ = policy::kCrowding.applies(here.size() / policy::kCrowdedNodesPerCore > cores);
     if (!is_possible_ || std::exchange(has_had_turn_, true)) return;
     const auto is_earlier = [&](const net::Peer& peer) {
       return roster.place_of(peer) < roster.place_of(self);
     };
-    first_rest_ = kTurn * (std::ranges::count_if(here, is_earlier) / static_cast<int64_t>(cores));
+    first_rest_ =
+        policy::kCrowdedTurn * (std::ranges::count_if(here, is_earlier) / static_cast<int64_t>(cores));
   }
 
   void step(const std::optional<CoreUse>& use, Time now) {
     if (first_rest_ > 0ns) rests_until_ = now + std::exchange(first_rest_, 0ns);
-    if (is_possible_ && use && use->wanted > kCrowded * use->had)
-      rests_until_ = now + std::min(kRestPerWait * use->wanted, kLongestRest);
+    if (is_possible_ && use && use->wanted > policy::kCrowdedNodesPerCore * use->had)
+      rests_until_ = now + std::min(policy::kRestPerWait * use->wanted, policy::kLongestRest);
   }
 
   [[nodiscard]] Time rests_until() const { return rests_until_; }
 
  private:
-  static constexpr Duration kTurn = 30ms;
-  static constexpr int kCrowded = 3;
-  static constexpr int kRestPerWait = 60;
-  static constexpr Duration kLongestRest = 2s;
-
   bool is_possible_ = false;
   bool has_had_turn_ = false;
   Duration first_rest_{};

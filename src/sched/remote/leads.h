@@ -10,6 +10,7 @@
 
 #include "base/time.h"
 #include "net/peer.h"
+#include "policy/stealing.h"
 #include "sched/local/rank.h"
 
 namespace lazuli::sched {
@@ -18,7 +19,7 @@ class Leads {
  public:
   void hear(const net::Peer& node, Rank rank, Time now) {
     forget(node);
-    if (leads_.size() == kMaxLeads) leads_.erase(leads_.begin());
+    if (leads_.size() == policy::kMaxLeads) leads_.erase(leads_.begin());
     leads_.push_back({node, std::move(rank), now});
   }
   void forget(const net::Peer& node) {
@@ -40,8 +41,6 @@ class Leads {
     Rank rank;
     Time heard_at;
   };
-
-  static constexpr size_t kMaxLeads = 32;
 
   std::vector<Lead> leads_;  // The oldest first.
 };

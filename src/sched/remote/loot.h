@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <deque>
 
+#include "policy/placement.h"
 #include "sched/local/rank.h"
 
 namespace lazuli::sched {
@@ -16,7 +17,7 @@ namespace lazuli::sched {
 class Loot {
  public:
   void add(uint32_t code, const Rank& rank) {
-    if (branches_.size() == kMostBranches) branches_.pop_front();
+    if (branches_.size() == policy::kMostLootBranches) branches_.pop_front();
     branches_.push_back({code, rank});
   }
 
@@ -30,8 +31,6 @@ class Loot {
   }
 
  private:
-  static constexpr size_t kMostBranches = 64;
-
   struct Branch {
     uint32_t code = 0;
     Rank rank;

@@ -12,22 +12,22 @@
 #include <utility>
 
 #include "base/time.h"
+#include "policy/stealing.h"
 #include "sched/remote/core_meter.h"
 
 namespace lazuli::sched {
 
 class Pace {
  public:
-  static constexpr double kFarSlower = 0.125;
-
   // Returns whether there is a new figure.
   bool note(const CoreUse& use, const Clock& clock) {
     recent_ = {recent_.wanted + use.wanted, recent_.had + use.had};
-    if (recent_.wanted < kSample) return false;
+    if (recent_.wanted < policy::kPaceSample) return false;
     const auto [wanted, had] = std::exchange(recent_, {});
     share_ = std::min(seconds(had) / seconds(wanted), 1.0) * clock.speed();
-    lag_ =
-        share_ < kFarSlower ? lag_ + std::chrono::duration_cast<Duration>(wanted * (1 - share_)) : Duration{};
+    lag_ = share_ < policy::kStragglerShare
+               ? lag_ + std::chrono::duration_cast<Duration>(wanted * (1 - share_))
+               : Duration{};
     return true;
   }
 
@@ -37,9 +37,6 @@ class Pace {
   [[nodiscard]] Duration lag() const { return lag_; }
 
  private:
-  // Far longer than the operating system's turns.
-  static constexpr Duration kSample = 200ms;
-
   CoreUse recent_;
   double share_ = 0;
   Duration lag_{};

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <utility>
 
+#include "policy/lending.h"
 #include "sched/local/spark_queue.h"
 
 namespace lazuli::sched {
@@ -17,7 +18,7 @@ class Pipelines {
   void note(Value spark) {
     const uint32_t code = spark.header().low();
     if (std::exchange(last_code_, code) != code) sparked_.insert(code);
-    if (sparked_.size() == 1) return;
+    if (!policy::kPipelines || sparked_.size() == 1) return;
     for (const Value variable : spark.pointers()) {
       const Value input = follow(variable);
       if (!SparkQueue::is_waiting(input) || input.header().low() == code) continue;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "policy/lending.h"
+#include "policy/stealing.h"
 #include "sched/members/roster.h"
 
 namespace lazuli::sched {
@@ -10,39 +12,15 @@ namespace {
 
 using Wish = Appetite::Kind;
 
-// What a message costs its two ends, beside the link's delay: waking, packing and unpacking.
-constexpr Duration kHandling = 400us;
-// What any spark costs its lender.
-constexpr Duration kCostOfSpark = 1us;
-// A batch lasts at least so long, and up to five times that if the list has several such for every node.
-constexpr Duration kLeastBatchTime = 4ms;
-constexpr int kBatchRoundTrips = 6;
-constexpr int kLongBatches = 5;
-constexpr size_t kPartsPerNode = 8;
-constexpr size_t kMaxBatchSparks = 4096;
-// For this long after sleepers are woken, many thieves are expected, so each gets less of a short list.
-constexpr Duration kCrowdTime = 2ms;
-// A spark can be worth waking thieves for, and gone when they ask. The debt stops that only once there are
-// loans, so one is made after so many wakes for each node.
-constexpr size_t kMostVainWakes = 4;
-// Keeping to the order of smaller sparks costs more than it saves.
-constexpr Duration kLeastReorderedSpark = 250us;
-// The first sparks of a list are often far larger than the mean, and the end of the search may wait for them.
-// So there a batch has two sparks, and one more for every so many that have left the list.
-constexpr size_t kGonePerSpark = 8;
-constexpr int kWaitParts = 4;
-// In a large roster, a thief takes this part of a list, to pass on.
-constexpr size_t kLargeRosterParts = 8;
-// With more sparks than this, a batch may span groups.
-constexpr size_t kManySparks = 256;
-
 Duration times(Duration time, size_t count) { return time * static_cast<int64_t>(count); }
 
 }  // namespace
 
-Duration Sparing::delay() const { return round_trip_ + kHandling; }
+Duration Sparing::delay() const { return round_trip_ + policy::kMessageHandling; }
 
-Duration Sparing::batch_time() const { return std::max(kLeastBatchTime, kBatchRoundTrips * round_trip_); }
+Duration Sparing::batch_time() const {
+  return std::max(policy::kLeastBatchTime, policy::kBatchRoundTrips * round_trip_);
+}
 
 size_t Sparing::least_drawing_bytes(uint32_t code) const {
   return debt_.least_drawing_bytes(scheduler_.grains().mean_at_any_depth(code).value_or(Duration::max()),
@@ -71,13 +49,13 @@ Appetite Sparing::appetite(Time now) {
     return wish(Wish::kShort, scheduler_.longest_beside(load.backlog));
   }
 
-  const Duration to_cover = times(2 * round_trip_ + kHandling, width);
+  const Duration to_cover = times(2 * round_trip_ + policy::kMessageHandling, width);
   if (const Duration each = scheduler_.spark_time(); each > Duration{} && load.ready <= width) {
     const Duration left = times(each, sparks_.size() + load.ready) - load.ran;
     if (left < to_cover && load.ran < times(4 * batch_time(), width)) return wish(Wish::kSoon);
   }
   const std::optional<Rank> rank =
-      scheduler_.is_ordered(now) ? rank_after(2 * round_trip_ + kHandling) : std::nullopt;
+      scheduler_.is_ordered(now) ? rank_after(2 * round_trip_ + policy::kMessageHandling) : std::nullopt;
   return rank ? wish(Wish::kEarlier, {}, *rank) : Appetite{};
 }
 
@@ -103,22 +81,23 @@ std::optional<Rank> Sparing::earliest_spare(Time now) {
 bool Sparing::is_worth_reordering(const Group& group, Time now) const {
   const std::optional<Duration> each = scheduler_.expected_time(group);
   return !each ||
-         (times(*each, group.size()) >= scheduler_.reorder_time(now) && *each > kLeastReorderedSpark);
+         (times(*each, group.size()) >= scheduler_.reorder_time(now) && *each > policy::kLeastReorderedSpark);
 }
 
 // The waits for further loans from one list overlap with the first.
 bool Sparing::is_worth_lending(const Group& group, Duration each) const {
+  if (!policy::kPrices) return true;
   const bool is_further = !group.is_borrowed() && group.number() == last_lent_group_;
-  const bool is_trial = wakes_without_loan_ > kMostVainWakes * nodes_;
+  const bool is_trial = wakes_without_loan_ > policy::kMostVainWakes * nodes_;
   const Duration price = (is_trial ? Duration{} : delay() / (is_further ? 2 : 1)) + debt_.surcharge();
   const size_t turns = (group.size() - 1) / (2 * scheduler_.evaluators()) + 1;
-  return times(each - kCostOfSpark, turns) > price;
+  return times(each - policy::kCostOfSpark, turns) > price;
 }
 
 // A thief could only wait with it. But it may have much to do before it needs that input, so a list that is
 // not getting on here is lent all the same.
 bool Sparing::is_premature(const Group& group, Time now) const {
-  return now < group.made_at() + times(batch_time(), group.gone() + 1) &&
+  return policy::kAwaitingInputs && now < group.made_at() + times(batch_time(), group.gone() + 1) &&
          heap_.would_wait(group.thunk(), group.sibling());
 }
 
@@ -177,9 +156,12 @@ bool Sparing::suits(const Group& group, const Appetite& appetite, Time now) {
       break;
   }
   // A mean says little of one spark. Its own wait says how long its siblings are taking.
-  const Duration waited =
-      group.is_borrowed() ? Duration{} : std::max(now - group.made_at(), Duration{}) / kWaitParts;
-  if (!each) return kWaitParts * kWaitParts * waited >= debt_.surcharge() || group.is_borrowed();
+  const Duration waited = group.is_borrowed()
+                              ? Duration{}
+                              : std::max(now - group.made_at(), Duration{}) / policy::kSiblingWaitParts;
+  if (!each)
+    return policy::kSiblingWaitParts * policy::kSiblingWaitParts * waited >= debt_.surcharge() ||
+           group.is_borrowed();
   return is_worth_lending(group, std::max(*each, waited / static_cast<int64_t>(group.size() + group.gone())));
 }
 
@@ -221,11 +203,11 @@ size_t Sparing::batch_size(const Group& group, bool is_scattered, const Appetite
                            Time now) const {
   const bool is_hungry = appetite.kind != Wish::kEarlier && appetite.kind != Wish::kShort;
   const size_t available = is_scattered ? sparks_.size() : group.size();
-  if (now < sleepers_woke_at_ + kCrowdTime + 2 * round_trip_) thieves = std::max(thieves, nodes_ / 2);
+  if (now < sleepers_woke_at_ + policy::kCrowdTime + 2 * round_trip_) thieves = std::max(thieves, nodes_ / 2);
   const size_t share = (available + thieves - 1) / thieves;
   size_t least = std::min(appetite.idle, share);
-  if (is_hungry && nodes_ > Roster::kLarge) least = std::max(least, available / kLargeRosterParts);
-  const size_t most = std::min((available + 1) / 2, kMaxBatchSparks);
+  if (is_hungry && nodes_ > Roster::kLarge) least = std::max(least, available / policy::kLargeRosterParts);
+  const size_t most = std::min((available + 1) / 2, policy::kMaxBatchSparks);
   std::optional<Duration> each = scheduler_.expected_time(group);
   if (!each && is_scattered) each = scheduler_.grains().mean_at_any_depth(group.code());
   if (!each) return std::min(least, most);
@@ -233,13 +215,14 @@ size_t Sparing::batch_size(const Group& group, bool is_scattered, const Appetite
   const auto sparks_in = [&](Duration time) -> size_t {
     return times(time, appetite.evaluators) / std::max(*each, 1ns);
   };
-  const size_t wanted = !is_hungry || scheduler_.is_ordered(now)
-                            ? sparks_in(std::max(scheduler_.reorder_time(now), 2 * round_trip_))
-                            : std::clamp(available / (kPartsPerNode * nodes_), sparks_in(batch_time()),
-                                         sparks_in(kLongBatches * batch_time()));
-  const size_t fair = std::max(share, sparks_in(kHandling / 2) + 1);
+  const size_t wanted =
+      !is_hungry || scheduler_.is_ordered(now)
+          ? sparks_in(std::max(scheduler_.reorder_time(now), 2 * round_trip_))
+          : std::clamp(available / (policy::kPartsPerNode * nodes_), sparks_in(batch_time()),
+                       sparks_in(policy::kLongBatches * batch_time()));
+  const size_t fair = std::max(share, sparks_in(policy::kMessageHandling / 2) + 1);
   const bool is_risky = scheduler_.is_ordered(now) && !group.is_borrowed();
-  const size_t safe = is_risky ? 2 * appetite.evaluators + group.gone() / kGonePerSpark : wanted;
+  const size_t safe = is_risky ? 2 * appetite.evaluators + group.gone() / policy::kGonePerSpark : wanted;
   return std::min(std::max(std::min({wanted, fair, safe}), least), most);
 }
 
@@ -248,7 +231,7 @@ Batch Sparing::spare(const Appetite& appetite, size_t thieves, Time now) {
   const Group* group = find_spare(appetite, now);
   if (group == nullptr) return batch;
   const bool is_scattered =
-      group->size() == 1 && sparks_.size() > kManySparks && appetite.kind != Wish::kEarlier;
+      group->size() == 1 && sparks_.size() > policy::kManySparks && appetite.kind != Wish::kEarlier;
   const size_t count = batch_size(*group, is_scattered, appetite, thieves, now);
   const Grains::Key key = group->key();
   batch.is_own = !group->is_borrowed();

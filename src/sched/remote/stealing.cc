@@ -4,52 +4,12 @@
 
 #include <algorithm>
 #include <utility>
+#include "policy/stealing.h"
 
 namespace lazuli::sched {
 namespace {
 
 using Wish = Appetite::Kind;
-
-constexpr size_t kNearNeighbours = 16;
-constexpr size_t kFarNeighbours = 12;
-constexpr int kNearAttempts = 3;
-constexpr int kAttempts = 5;
-// A victim that takes longer is collecting, or gone.
-constexpr Duration kPatience = 3ms;
-// Lifelines can be lost with a link.
-constexpr Duration kRetryInterval = 1s;
-// About how long before its work runs out a thief asks for more, beside the round trips.
-constexpr Duration kNotice = 500us;
-// A thief that has been busy for this long takes back its request.
-constexpr Duration kWithdrawalDelay = 1ms;
-// A lead is followed for as long as this many batches of earlier work take.
-constexpr int kLeadBatches = 4;
-
-// The root takes the others to be idle once it has had no dealings with them for so long.
-constexpr Duration kQuietTime = 20ms;
-
-// A slow thief that is refused gets no new figure. So it counts as slow for a while for each recent one.
-constexpr double kSlowShare = 0.3;
-constexpr int kMostSlowPaces = 5;
-constexpr Duration kSlowPerPace = 1s;
-// A node that is presumed slow has one request open at a time, and waits this much longer for it.
-constexpr Duration kSlowPatience = 100ms;
-// A straggler that has been relieved steals nothing for this long.
-constexpr Duration kReliefTime = 5s;
-// A busy machine may hold up any process for a moment.
-constexpr Duration kLeastLag = 1s;
-
-// For fewer or longer sparks, loans cost little.
-constexpr size_t kLeastBundle = 8;
-constexpr Duration kLongestBundledSpark = 250us;
-
-// A question for earlier work, and a grant of it, delay the next question by these parts of a batch. Fetching
-// a byte delays it by some five times its cost.
-constexpr int kQuestionParts = 4;
-constexpr int kGrantParts = 8;
-constexpr Duration kReorderCredit = 5ms;
-constexpr Duration kMaxReorderDelay = 1s;
-constexpr Duration kReorderDelayPerByte = 50ns;
 
 bool is_hungry(Wish kind) { return kind == Wish::kIdle || kind == Wish::kSoon; }
 
@@ -78,8 +38,8 @@ Stealing::Stealing(Scheduler& scheduler, graph::GlobalHeap& heap, Bundles& bundl
 void Stealing::set_roster(const Roster& roster, const std::optional<net::Peer>& first_victim) {
   const size_t place = roster.place_of(self_).value_or(0);
   root_ = roster.root();
-  near_ = roster.neighbours(place, true, kNearNeighbours);
-  far_ = roster.neighbours(place, false, kFarNeighbours);
+  near_ = roster.neighbours(place, true, policy::kNearNeighbours);
+  far_ = roster.neighbours(place, false, policy::kFarNeighbours);
   lifelines_ = roster.lifelines(place);
   nodes_ = roster.peers().size();
   sparing_.set_nodes(nodes_);
@@ -98,7 +58,8 @@ void Stealing::on_message(const net::Peer& from, std::string_view bytes, Time no
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     throw Error("malformed message about stealing");
   }
-  if (message.has_earliest_spare()) leads_.hear(from, read_rank(message.earliest_spare()), now);
+  if (policy::kLeads && message.has_earliest_spare())
+    leads_.hear(from, read_rank(message.earliest_spare()), now);
   const auto follow_hint = [&](const wire::Hint& hint) {
     if (hint.victim().empty()) return;
     if (const net::Peer victim = net::Peer::from_bytes(hint.victim()); victim != self_) hint_ = victim;
@@ -119,7 +80,7 @@ void Stealing::on_message(const net::Peer& from, std::string_view bytes, Time no
       return;
     case wire::Steal::kWake:
       std::erase(held_lifelines_, from);
-      refusals_ = std::min(refusals_, kAttempts - 1);
+      refusals_ = std::min(refusals_, policy::kStealAttempts - 1);
       return follow_hint(message.wake());
     case wire::Steal::kAnswer:
       return bundles_.on_answer(from, message.answer());
@@ -130,7 +91,7 @@ void Stealing::on_message(const net::Peer& from, std::string_view bytes, Time no
     case wire::Steal::kStraggling:
       return on_straggling(from, message.straggling().share(), now);
     case wire::Steal::kRelief:
-      relieved_until_ = now + kReliefTime;
+      relieved_until_ = now + policy::kReliefTime;
       return;
     case wire::Steal::BODY_NOT_SET:
       throw Error("empty message about stealing");
@@ -150,13 +111,13 @@ void Stealing::on_peer_lost(const net::Peer& peer) {
 }
 
 void Stealing::on_data_received(size_t bytes, Time now) {
-  quiet_from_ = now + kQuietTime;
-  delay_reordering(kReorderDelayPerByte * static_cast<int64_t>(bytes));
+  quiet_from_ = now + policy::kQuietTime;
+  delay_reordering(policy::kReorderDelayPerByte * static_cast<int64_t>(bytes));
 }
 
 Time Stealing::step(Time now) {
   if (nodes_ == 1 && !has_heard_) return kNever;
-  if (host_.has_dealings()) quiet_from_ = now + kQuietTime;
+  if (host_.has_dealings()) quiet_from_ = now + policy::kQuietTime;
   const bool has_all_work = root_ == self_ && now >= quiet_from_;
   scheduler_.on_peers(!has_all_work);
   const size_t width = scheduler_.evaluators();
@@ -192,7 +153,7 @@ Time Stealing::steal(Time now) {
 Time Stealing::seek(Time now) {
   const Appetite appetite = sparing_.appetite(now);
   if (is_hungry(appetite.kind)) hungry_at_ = now;
-  if (now >= hungry_at_ + kWithdrawalDelay) withdraw();
+  if (now >= hungry_at_ + policy::kWithdrawalDelay) withdraw();
   if (appetite.kind == Wish::kNone)
     return scheduler_.admission_time() > now ? scheduler_.admission_time() : kNever;
   const bool is_stalled = appetite.kind == Wish::kIdle && !appetite.held.empty();
@@ -213,10 +174,10 @@ Time Stealing::seek(Time now) {
 Time Stealing::seek_while_busy(const Appetite& appetite, Time now) {
   refusals_ = 0;
   if (appetite.kind == Wish::kSoon) {
-    if (last_victim_ && !stands_at_ && !std::exchange(has_asked_ahead_, true))
+    if (policy::kAskingAhead && last_victim_ && !stands_at_ && !std::exchange(has_asked_ahead_, true))
       ask(*last_victim_, appetite, now);
   } else if (scheduler_.worked() >= next_reorder_) {
-    delay_reordering(scheduler_.reorder_time(now) / kQuestionParts);
+    delay_reordering(scheduler_.reorder_time(now) / policy::kQuestionParts);
     const std::optional<net::Peer> known =
         appetite.kind == Wish::kEarlier ? best_lead(appetite.before, now) : last_victim_;
     // The earliest work is as likely to be on any node.
@@ -227,12 +188,12 @@ Time Stealing::seek_while_busy(const Appetite& appetite, Time now) {
 }
 
 Time Stealing::seek_while_idle(const Appetite& appetite, Time now) {
-  if (refusals_ >= kAttempts && now >= last_attempt_ + kRetryInterval) {
+  if (refusals_ >= policy::kStealAttempts && now >= last_attempt_ + policy::kStealRetryInterval) {
     held_lifelines_.clear();
     stands_at_.reset();
     last_attempt_ = now;
   }
-  if (refusals_ < kAttempts) {
+  if (refusals_ < policy::kStealAttempts) {
     ask(choose_victim(now), appetite, now);
     last_attempt_ = now;
     return question_->deadline;
@@ -240,7 +201,7 @@ Time Stealing::seek_while_idle(const Appetite& appetite, Time now) {
   // Several lifelines can answer at once.
   if (sparing_.is_presumed_slow()) {
     refusals_ = 0;
-    return relieved_until_ = now + kSlowPatience;
+    return relieved_until_ = now + policy::kSlowPatience;
   }
   wire::Steal message;
   write_kinds(*message.mutable_lifeline()->mutable_held(), appetite.held);
@@ -250,7 +211,7 @@ Time Stealing::seek_while_idle(const Appetite& appetite, Time now) {
     held_lifelines_.push_back(peer);
     send(peer, message);
   }
-  return last_attempt_ + kRetryInterval;
+  return last_attempt_ + policy::kStealRetryInterval;
 }
 
 net::Peer Stealing::choose_victim(Time now) {
@@ -258,11 +219,11 @@ net::Peer Stealing::choose_victim(Time now) {
   for (const std::optional<net::Peer>& known : {lead, std::exchange(hint_, {}), last_victim_}) {
     if (known && known != stands_at_) return *known;
   }
-  return random_victim(refusals_ < kNearAttempts);
+  return random_victim(refusals_ < policy::kNearAttempts);
 }
 
 std::optional<net::Peer> Stealing::best_lead(const Rank& before, Time now) const {
-  return leads_.best(before, now - kLeadBatches * scheduler_.reorder_time(now));
+  return leads_.best(before, now - policy::kLeadBatches * scheduler_.reorder_time(now));
 }
 
 void Stealing::withdraw() {
@@ -275,7 +236,8 @@ void Stealing::withdraw() {
 
 void Stealing::delay_reordering(Duration delay) {
   const Duration now = scheduler_.worked();
-  next_reorder_ = std::min(std::max(next_reorder_, now - kReorderCredit) + delay, now + kMaxReorderDelay);
+  next_reorder_ =
+      std::min(std::max(next_reorder_, now - policy::kReorderCredit) + delay, now + policy::kMaxReorderDelay);
 }
 
 net::Peer Stealing::random_victim(bool is_near) {
@@ -291,7 +253,7 @@ void Stealing::ask(const net::Peer& victim, const Appetite& appetite, Time now) 
   request.set_is_new(is_new());
   write_kinds(*request.mutable_held(), appetite.held);
   request.set_idle(appetite.idle);
-  if (now < paced_at_ + slow_paces_ * kSlowPerPace) {
+  if (now < paced_at_ + slow_paces_ * policy::kSlowPerPace) {
     request.set_slow_share(slow_share_);
     request.set_slow_tasks(scheduler_.tasks().ready() + scheduler_.tasks().stalled());
   }
@@ -301,8 +263,9 @@ void Stealing::ask(const net::Peer& victim, const Appetite& appetite, Time now) 
     write_timing(*request.mutable_timing(), timing.key, timing.total / static_cast<int64_t>(timing.count),
                  timing.count);
   }
-  request.set_takes_bundles(bundles_.are_welcome());
-  if (is_hungry(appetite.kind) && !stands_at_ && victim == last_victim_ && !sparing_.is_presumed_slow()) {
+  request.set_takes_bundles(policy::kBundles.applies(bundles_.are_welcome()));
+  if (policy::kStandingRequests && is_hungry(appetite.kind) && !stands_at_ && victim == last_victim_ &&
+      !sparing_.is_presumed_slow()) {
     request.set_stands(true);
     stands_at_ = victim;
     told_held_ = appetite.held;
@@ -312,8 +275,9 @@ void Stealing::ask(const net::Peer& victim, const Appetite& appetite, Time now) 
   leads_.forget(victim);
   sparing_.set_round_trip(host_.estimate(victim).round_trip);
   question_ = {victim, appetite.kind,
-               now + (appetite.kind == Wish::kSoon ? kNotice : kPatience) + 2 * sparing_.round_trip()};
-  if (sparing_.is_presumed_slow()) question_->deadline += kSlowPatience;
+               now + (appetite.kind == Wish::kSoon ? policy::kStealNotice : policy::kStealPatience) +
+                   2 * sparing_.round_trip()};
+  if (sparing_.is_presumed_slow()) question_->deadline += policy::kSlowPatience;
   ++counters_.requests;
 }
 
@@ -353,7 +317,7 @@ void Stealing::on_grant(const net::Peer& from, const wire::Grant& grant, Time no
   if (question_ && question_->victim == from) {
     const Wish kind = std::exchange(question_, std::nullopt)->kind;
     if (kind == Wish::kEarlier || kind == Wish::kShort) {
-      delay_reordering(scheduler_.reorder_time(now) / kGrantParts);
+      delay_reordering(scheduler_.reorder_time(now) / policy::kGrantParts);
       ++counters_.earlier_grants;
     }
   }
@@ -371,7 +335,7 @@ void Stealing::on_request(const net::Peer& from, const wire::Request& request, T
   read_timing(request.timing());
   const size_t evaluators = std::clamp<size_t>(request.evaluators(), 1, heap::kMaxEvaluators);
   const double turns = 1 + request.slow_tasks() / static_cast<double>(evaluators);
-  const bool is_slow = request.slow_share() > 0 && request.slow_share() < kSlowShare * share_;
+  const bool is_slow = request.slow_share() > 0 && request.slow_share() < policy::kSlowShare * share_;
   const Appetite appetite{static_cast<Wish>(request.appetite()),
                           Duration(request.longest_ns()),
                           read_rank(request.before()),
@@ -388,7 +352,7 @@ void Stealing::on_request(const net::Peer& from, const wire::Request& request, T
   if (request.stands()) {
     forget_waiter(from);
     const bool is_idle = appetite.kind == Wish::kIdle;
-    waiters_.push_back({from, occasion, appetite, is_idle ? now : now + kNotice});
+    waiters_.push_back({from, occasion, appetite, is_idle ? now : now + policy::kStealNotice});
     if (!is_idle) return;
   }
 
@@ -416,18 +380,20 @@ void Stealing::serve_waiters(Time now) {
 void Stealing::on_pace(const Pace& pace, Time now) {
   share_ = pace.share();
   paced_at_ = now;
-  slow_paces_ =
-      share_ < kSlowShare ? std::min(slow_paces_ + 1, kMostSlowPaces) : std::max(slow_paces_ - 1, 0);
-  if (share_ < kSlowShare) slow_share_ = share_;
+  slow_paces_ = share_ < policy::kSlowShare ? std::min(slow_paces_ + 1, policy::kMostSlowPaces)
+                                            : std::max(slow_paces_ - 1, 0);
+  if (share_ < policy::kSlowShare) slow_share_ = share_;
   if (slow_paces_ == 0) sparing_.set_presumed_slow(false);
-  if (pace.lag() < kLeastLag || 2 * pace.lag() < now - scheduler_.tasks().first_start().value_or(now)) return;
+  if (pace.lag() < policy::kLeastStragglerLag ||
+      2 * pace.lag() < now - scheduler_.tasks().first_start().value_or(now))
+    return;
   wire::Steal message;
   message.mutable_straggling()->set_share(share_);
   for (const net::Peer& lender : lenders_) send(lender, message);
 }
 
 void Stealing::on_straggling(const net::Peer& from, double share, Time now) {
-  if (!(share < Pace::kFarSlower * share_) || sparing_.appetite(now).kind != Wish::kIdle) return;
+  if (!(share < policy::kStragglerShare * share_) || sparing_.appetite(now).kind != Wish::kIdle) return;
   if (!heap_.take_back(from)) return;
   wire::Steal message;
   message.mutable_relief();
@@ -457,8 +423,9 @@ void Stealing::grant(const net::Peer& to, const Batch& batch, Occasion occasion,
   grant.set_hops(batch.hops);
   grant.set_has_more(sparing_.has_spare(now));
   write_earliest_spare(message, now);
-  const bool is_fine = occasion == Occasion::kRequestForBundles && batch.thunks.size() >= kLeastBundle &&
-                       mean && *mean < kLongestBundledSpark;
+  const bool is_fine = occasion == Occasion::kRequestForBundles &&
+                       policy::kBundles.applies(batch.thunks.size() >= policy::kLeastBundle && mean &&
+                                                *mean < policy::kLongestBundledSpark);
   if (std::optional<wire::Bundle> bundle = is_fine ? bundles_.lend(batch.thunks, to) : std::nullopt) {
     *grant.mutable_bundle() = std::move(*bundle);
   } else {

@@ -138,7 +138,7 @@ Value ShardCourier::await(const table::Claim& claim) {
 
 bool ShardCourier::wants_spare(uint64_t exchange, table::Zone zone) {
   const std::shared_ptr<const ShardPlan> plan = find_plan(exchange);
-  return plan && plan->partner_of(zone);
+  return policy::kSpares && plan && plan->partner_of(zone);
 }
 
 // The target's answer lets the round before go. If it overtook the spare, one death could lose both.
