@@ -7,7 +7,11 @@ find_package(Protobuf REQUIRED)
 find_package(nlohmann_json REQUIRED)
 if(BUILD_TESTING)
   find_package(GTest REQUIRED)
+  include(${CMAKE_CURRENT_LIST_DIR}/Tests.cmake)
 endif()
+
+# The headers that the build writes, which clang-tidy needs.
+add_custom_target(generated_headers)
 
 # lazuli_component(NAME [LIBRARY...]) builds the current folder as the library lazuli_NAME, and
 # tests/unit/NAME as the test program NAME_test. Files named *main.cc are left to their own executables.
@@ -32,6 +36,8 @@ function(lazuli_component name)
       COMMAND protobuf::protoc -I${PROJECT_SOURCE_DIR}/src --cpp_out=lite:${PROJECT_BINARY_DIR}/generated ${proto}
       DEPENDS ${proto})
     target_sources(lazuli_${name} PRIVATE ${generated}.cc)
+    add_custom_target(${name}_${stem}_header DEPENDS ${generated}.h)
+    add_dependencies(generated_headers ${name}_${stem}_header)
   endforeach()
 
   file(GLOB tests CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${name}/*.cc)
@@ -40,16 +46,6 @@ function(lazuli_component name)
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_compile_definitions(${name}_test PRIVATE LAZULI_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
     target_link_libraries(${name}_test PRIVATE lazuli_${name} GTest::gmock GTest::gtest_main)
-    if(name STREQUAL "store")
-      # Under a sanitizer these take minutes, so they run in parts, side by side.
-      foreach(part RANGE 7)
-        add_test(NAME unit.${name}.${part} COMMAND ${name}_test)
-        set_tests_properties(unit.${name}.${part} PROPERTIES LABELS unit ENVIRONMENT
-                                                             "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${part}")
-      endforeach()
-    else()
-      add_test(NAME unit.${name} COMMAND ${name}_test)
-      set_tests_properties(unit.${name} PROPERTIES LABELS unit)
-    endif()
+    lazuli_unit_test(${name})
   endif()
 endfunction()

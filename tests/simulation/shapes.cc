@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <array>
 #include <span>
 
@@ -97,7 +98,6 @@ constexpr std::array kLines{
     Line{"shapes", "loop"},
 };
 
-// A seed takes its program by its place in the list, so these have a list of their own.
 constexpr std::array kIdioms{
     Line{"idioms", "chains map 15", 8},         Line{"idioms", "chains array 15", 8},
     Line{"idioms", "chains trie 15", 8},        Line{"idioms", "lookups 20", 8},
@@ -186,16 +186,28 @@ constexpr std::array kSearches{
     Line{"memos", "search 6", 8},
 };
 
-std::span<const Line> lines_for(std::string_view text) {
-  if (text == "minimise") return kSearches;
-  if (text.starts_with("streams")) return kStreams;
-  if (text.starts_with("alikes")) return kAlikes;
-  if (text.starts_with("charts")) return kCharts;
-  if (text.starts_with("memos")) return kMemos;
-  if (text.starts_with("losses")) return kLosses;
-  if (text.starts_with("regions")) return kRegions;
-  if (text.starts_with("tables")) return kTables;
-  return text.starts_with("idioms") ? std::span<const Line>(kIdioms) : kLines;
+// Programs that run only when they are asked for. Each one's name begins with its group's.
+struct Group {
+  std::string_view name;
+  std::span<const Line> lines;
+  bool has_tiny_tables = false;
+
+  [[nodiscard]] std::string name_of(const Line& line) const {
+    const std::string own = fmt::format("{} {}", line.folder, line.arguments);
+    return own.starts_with(name) ? own : fmt::format("{} {}", name, own);
+  }
+};
+
+constexpr std::array kGroups{
+    Group{"minimise", kSearches}, Group{"streams", kStreams},     Group{"alikes", kAlikes, true},
+    Group{"charts", kCharts},     Group{"memos", kMemos, true},   Group{"losses", kLosses},
+    Group{"regions", kRegions},   Group{"tables", kTables, true}, Group{"idioms", kIdioms},
+};
+
+Group group_for(std::string_view text) {
+  const auto found =
+      std::ranges::find_if(kGroups, [&](const Group& group) { return text.starts_with(group.name); });
+  return found == kGroups.end() ? Group{"", kLines} : *found;
 }
 
 std::filesystem::path main_file(std::string_view folder) {
@@ -208,12 +220,14 @@ std::filesystem::path main_file(std::string_view folder) {
 }  // namespace
 
 std::vector<Shape> compile_shapes(std::string_view text) {
-  if (text.starts_with("tables") || text.starts_with("memos") || text.starts_with("alikes"))
-    table::make_tables_tiny();
+  const Group group = group_for(text);
+  if (group.has_tiny_tables) table::make_tables_tiny();
+  const bool is_whole_name =
+      std::ranges::any_of(group.lines, [&](const Line& line) { return group.name_of(line) == text; });
   std::vector<Shape> shapes;
-  for (const Line& line : lines_for(text)) {
-    std::string name = fmt::format("{} {}", line.folder, line.arguments);
-    if (text != "minimise" && !absl::StrContains(name, std::string(text))) continue;
+  for (const Line& line : group.lines) {
+    std::string name = group.name_of(line);
+    if (is_whole_name ? name != text : !absl::StrContains(name, std::string(text))) continue;
     Program program =
         Program::compile(main_file(line.folder), absl::StrSplit(std::string(line.arguments), ' '));
     Answer answer = program.evaluate();

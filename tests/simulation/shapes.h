@@ -20,8 +20,8 @@ struct Shape {
   bool has_snapshots = true;
 };
 
-// Those whose names contain `text`, and the idioms or the tables only if it begins with that word. Throws
-// Error if there is none.
+// The one whose name is `text`, or else those whose names contain it. A group, such as the idioms, is
+// searched only if `text` begins with its name. Throws Error if there is none.
 std::vector<Shape> compile_shapes(std::string_view text);
 
 }  // namespace lazuli::simulation

@@ -17,6 +17,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "policy/whim.h"
 #include "simulation/cluster.h"
 #include "simulation/hint_trial.h"
@@ -31,7 +32,8 @@ constexpr int kSlowdown = 10;
 #else
 constexpr int kSlowdown = 1;
 #endif
-constexpr itimerval kProcessorTimePerSeed{.it_value = {.tv_sec = time_t{20} * kSlowdown}};
+// A backstop, for a loop within one event. The slowest sound seeds take a tenth of it.
+constexpr itimerval kProcessorTimePerSeed{.it_value = {.tv_sec = time_t{200} * kSlowdown}};
 constexpr size_t kMaxWorkers = 256;
 // A restart is no error, so only their number shows whether repair works. See "Limits" in docs/repair.md.
 constexpr uint64_t kKillsPerRestart = 200;
@@ -50,11 +52,24 @@ struct Options {
   bool stops_early = false;
 };
 
+// The programs take turns, and each counts its own seeds from the first. So what a seed means for one program
+// does not depend on which others there are.
+struct Run {
+  Run(const Options& options, const std::vector<Shape>& shapes, uint64_t index)
+      : shape(shapes[index % shapes.size()]), seed(options.first + index / shapes.size()) {}
+
+  [[nodiscard]] uint64_t scenario() const { return Hash::of(shape.name).prefix() + seed; }
+  [[nodiscard]] std::string name() const { return fmt::format("seed {} of '{}'", seed, shape.name); }
+
+  const Shape& shape;
+  uint64_t seed;
+};
+
 // One worker's, which the first process reads once that has ended.
 struct Desk {
-  uint64_t seed = 0;
+  uint64_t index = 0;  // Of its run.
   std::array<char, 256> setup{};
-  uint64_t slowest_seed = 0;
+  uint64_t slowest_index = 0;
   double slowest_seconds = 0;
   uint64_t most_events = 0;
 };
@@ -102,16 +117,16 @@ void work(const Options& options, const std::vector<Shape>& shapes, Progress& pr
   };
   for (uint64_t index = 0;
        (index = progress.next++) < options.seeds && !(options.stops_early && progress.failures > 0);) {
-    const uint64_t seed = desk.seed = options.first + index;
+    const Run run(options, shapes, desk.index = index);
     const std::clock_t start = std::clock();
     setitimer(ITIMER_PROF, &kProcessorTimePerSeed, nullptr);
-    const policy::ScopedTemper temper(options.temper, seed);
-    const HintTrial hints(options.hints, seed);
-    const Verdict verdict = run_scenario(seed, shapes[seed % shapes.size()], options.faults, announce);
+    const policy::ScopedTemper temper(options.temper, run.scenario());
+    const HintTrial hints(options.hints, run.scenario());
+    const Verdict verdict = run_scenario(run.scenario(), run.shape, options.faults, announce);
     if (const double took = static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
         took > desk.slowest_seconds) {
       desk.slowest_seconds = took;
-      desk.slowest_seed = seed;
+      desk.slowest_index = index;
     }
     desk.most_events = std::max(desk.most_events, verdict.events);
     const store::Stats& stats = verdict.stats;
@@ -122,7 +137,7 @@ void work(const Options& options, const std::vector<Shape>& shapes, Progress& pr
     progress.kills += verdict.must_be_repaired ? 1 : 0;
     if (verdict.must_be_repaired && later_runs(stats) > 0) {
       ++progress.restarting_kills;
-      fmt::print(stderr, "seed {}: a single kill sent the job back\n", desk.seed);
+      fmt::print(stderr, "{}: a single kill sent the job back\n", run.name());
     }
     progress.rollbacks += static_cast<uint64_t>(store::counter(stats, "rollbacks"));
     progress.stolen += stats.sparks_stolen();
@@ -138,11 +153,10 @@ void work(const Options& options, const std::vector<Shape>& shapes, Progress& pr
     progress.regions += count("regions");
     progress.resumed += count("resumed_copies");
     if (verdict.problem.empty() && !options.is_verbose) continue;
-    fmt::print(
-        "seed {}: {} after {:.3f} s, {} stolen, {} repairs, {} restarts, {} events, trace {:016x}. {}\n",
-        seed, verdict.problem.empty() ? "right" : verdict.problem, seconds(verdict.time),
-        stats.sparks_stolen(), stats.repairs(), stats.restarts(), verdict.events, verdict.fingerprint,
-        verdict.story + hints.description());
+    fmt::print("{}: {} after {:.3f} s, {} stolen, {} repairs, {} restarts, {} events, trace {:016x}. {}\n",
+               run.name(), verdict.problem.empty() ? "right" : verdict.problem, seconds(verdict.time),
+               stats.sparks_stolen(), stats.repairs(), stats.restarts(), verdict.events, verdict.fingerprint,
+               verdict.story + hints.description());
   }
 }
 
@@ -170,8 +184,9 @@ int run(const Options& options) {
     int status = 0;
     const size_t worker = workers.extract(wait(&status)).mapped();
     if (status == 0) continue;
-    fmt::print("seed {}: the process ended with status {}. {}\n", progress.desks.at(worker).seed, status,
-               progress.desks.at(worker).setup.data());
+    const Desk& desk = progress.desks.at(worker);
+    fmt::print("{}: the process ended with status {}. {}\n", Run(options, shapes, desk.index).name(), status,
+               desk.setup.data());
     ++progress.failures;
     start(worker);
   }
@@ -185,8 +200,8 @@ int run(const Options& options) {
   fmt::print("{} shards lent, {} missed their mail, {} spares recalled\n", progress.shards_lent.load(),
              progress.mail_missed.load(), progress.spares.load());
   const Desk& slowest = *std::ranges::max_element(progress.desks, {}, &Desk::slowest_seconds);
-  fmt::print("the slowest was seed {}, with {:.1f} s of processor time. None had over {} events\n",
-             slowest.slowest_seed, slowest.slowest_seconds,
+  fmt::print("the slowest was {}, with {:.1f} s of processor time. None had over {} events\n",
+             Run(options, shapes, slowest.slowest_index).name(), slowest.slowest_seconds,
              std::ranges::max_element(progress.desks, {}, &Desk::most_events)->most_events);
   const bool has_few_restarts =
       progress.restarting_kills <= kSpareRestarts + progress.kills / kKillsPerRestart;
@@ -202,11 +217,12 @@ int main(int argc, char** argv) {
   absl::InitializeSymbolizer(argv[0]);
   lazuli::simulation::Options options;
   CLI::App app("Runs jobs on a simulated cluster with seeded faults.");
-  app.add_option("--first", options.first, "The first seed");
-  app.add_option("--seeds", options.seeds, "How many. A single seed runs in this process, for debuggers");
-  app.add_option(
-      "--shapes", options.shapes,
-      "Only the programs whose folder and arguments contain this text. 'idioms' are left out unless named");
+  app.add_option("--first", options.first, "The first seed of each program");
+  app.add_option("--seeds", options.seeds,
+                 "How many runs in all. A single one runs in this process, for debuggers");
+  app.add_option("--shapes", options.shapes,
+                 "The program of this name, or else those whose names contain it. Groups such as 'idioms' "
+                 "run only if it begins with theirs");
   using lazuli::simulation::Faults;
   const std::map<std::string, Faults> kinds{{"mixed", Faults::kMixed},
                                             {"any", Faults::kAny},

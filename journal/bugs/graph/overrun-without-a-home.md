@@ -1,9 +1,12 @@
 # With no fault, one seed in 100,000 finishes an expensive thunk twice
 
-Cases: K31, K32. Found by `simulate --first 62000000 --seeds 100000`, as seed 62079544. **Open.** No other seed failed, and no result changes.
+Cases: K31, K32. Found by 100,000 fresh seeds, on `shapes trie error` with five nodes. **Open.** No other seed failed, and no result changes.
 
-**How it shows.** `shapes trie error` on five nodes. Three nodes stop their copy of the costly thunk and ask its home. A fourth logs six times that the thunk "has no known home", and finishes it too.
+**How it shows.** Three nodes stop their copy of the costly thunk and ask its home. A fourth finishes it too.
 
-**Cause.** Its search for a path from a copy finds none. Why was not traced, and no fix was tried. [The manual](../../../docs/thunks.md#limits) lists the known ways.
+**Cause.** The fourth node had lent a spark that held the thunk, and so had given the thunk an address of its own. It had sampled no run that leaves that thunk's code, so it did not know
+the code for one that grows from copies. `Overruns::origin_of` takes such a thunk for an original. No fix was tried.
 
-**Test.** `simulation_overrun_without_a_home` passes only while the bug shows.
+**A wrong guess.** That node's log said six times that a thunk "has no known home", which gave this entry its name. Those lines were about the long spark around the thunk.
+
+**Test.** `Overruns.AThunkThatGrewFromACopyAndWasPassedOnWithASparkFinishesOnce` sets that up, and shows it in every run. The same program without the sparks finishes the thunk once.

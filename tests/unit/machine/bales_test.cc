@@ -59,6 +59,24 @@ class Baling : public testing::Test, private Host {
   std::optional<std::string_view> input_chunk(uint64_t /*index*/) override { return ""; }
 };
 
+TEST_F(Baling, AMemoEntryThatIsUnderWayWhileItsTablesNameIsSpilledIsStillKept) {
+  memo::Service& memo = machine_.memo();
+  const Value key = Value::small_word(7);
+  const heap::Handle name(heap_, memo.open());
+  const heap::Handle ticket(heap_, memo.find(name.get(), key));
+  const heap::Handle thunk(heap_, make(Kind::Thunk, 0, {}, {}));
+  // Spilling changes a field in just this way.
+  const heap::Handle bulk(heap_, list(20'000));
+  bale();
+  Value spilled = bulk.get();
+  while (!is_spilled(spilled = follow(spilled))) spilled = spilled.pointer(1);
+  heap_.write(ticket.get().pointer(0), spilled);
+
+  EXPECT_EQ(memo.begin(0, ticket.get(), thunk.get()).pointer(0), thunk.get());
+  memo.store(0, ticket.get(), Value::small_word(49));
+  EXPECT_EQ(memo.find(name.get(), key).pointer(0), Value::small_word(49));
+}
+
 TEST_F(Baling, AGraphWithThunksKeepsItsShapeAndHasOneOfEach) {
   constexpr size_t kCount = 20'000;
   std::minstd_rand random(1);
