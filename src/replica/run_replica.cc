@@ -1,14 +1,13 @@
 #include "replica/run_replica.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 
 #include "base/descriptor.h"
 #include "net/stop_signals.h"
 #include "replica/child_compiler.h"
 #include "replica/pulse.h"
+#include "store/records/folder.h"
 #include "store/records/sqlite_disk.h"
 #include "store/replica.h"
 
@@ -17,21 +16,6 @@ namespace {
 
 constexpr Duration kCountersInterval = 1s;
 constexpr Duration kFlushLimit = 200ms;
-
-// Two replicas that shared a folder would count one copy twice.
-Descriptor claim_folder(const std::filesystem::path& folder) {
-  Descriptor claim(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (claim.get() < 0) throw Error("cannot open {}: {}", folder.string(), system_reason());
-  if (flock(claim.get(), LOCK_EX | LOCK_NB) != 0) throw Error("another replica is using {}", folder.string());
-  // SQLite syncs the folder, but not the entries that lead to it, of which any may be new.
-  for (std::filesystem::path above = canonical(folder); above.has_relative_path();) {
-    above = above.parent_path();
-    const Descriptor opened(open(above.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    if (opened.valid() && fsync(opened.get()) != 0 && (errno == EIO || errno == ENOSPC))
-      throw Error("cannot sync {}: {}", above.string(), system_reason());
-  }
-  return claim;
-}
 
 // A folder that has been deleted is an emptied disk. One that has only been moved is the operator's business.
 void renew_claim(Descriptor& claim, const std::filesystem::path& folder) {
@@ -46,13 +30,13 @@ void renew_claim(Descriptor& claim, const std::filesystem::path& folder) {
     if (errno == ENOSPC || errno == EDQUOT) return;
     throw Error("{} has been deleted, and cannot be made again: {}", folder.string(), system_reason());
   }
-  claim = claim_folder(folder);
+  claim = store::claim_folder(folder);
 }
 
 }  // namespace
 
 void run_replica(const ReplicaOptions& options) {
-  Descriptor claim = claim_folder(options.data_dir);
+  Descriptor claim = store::claim_folder(options.data_dir);
   const auto transport = net::SocketTransport::open({.credential = options.config.credential,
                                                      .listen = options.listen,
                                                      .accept_users = true,

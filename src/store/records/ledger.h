@@ -125,6 +125,8 @@ class Ledger {
 
   // Without the format and the name. Every write takes it to the disk, once the folder has the name.
   [[nodiscard]] const DiskNote& note() const { return note_; }
+  // That of its records. While the replica serves, it is the store's.
+  [[nodiscard]] const Epoch& epoch() const { return note_.pedigree().epoch(); }
   Future<Disk::Result> set_note(DiskNote note);
   Future<Disk::Result> write_note();
   // See Note [Histories]. Returns whether that changes the note, which goes to the disk with the next write.

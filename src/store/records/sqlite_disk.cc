@@ -4,34 +4,25 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <array>
 #include <iterator>
 
 #include "base/descriptor.h"
 #include "store/limits.h"
+#include "store/records/folder.h"
 #include "store/records/sqlite_files.h"
 #include "store/records/sqlite_salvage.h"
 
 namespace lazuli::store {
 namespace {
 
-constexpr std::string_view kFileName = "store.db";
 constexpr uint64_t kOpeningBytes = uint64_t{1} << 20;
 constexpr Duration kIdle = 300ms;
-constexpr std::string_view kSalvagingName = "salvaging";
-constexpr std::array<std::string_view, 3> kSuffixes = {"-shm", "-wal", ""};
 
 namespace fs = std::filesystem;
 using Shrinking = SqliteTable::Shrinking;
 
 std::string aside_name(size_t number) {
   return number == 1 ? fmt::format("damaged-{}", kFileName) : fmt::format("damaged-{}-{}", number, kFileName);
-}
-
-bool is_there(const fs::path& file) {
-  if (access(file.c_str(), F_OK) == 0) return true;
-  if (errno != ENOENT) throw Error("cannot look for {}: {}", file.string(), system_reason());
-  return false;
 }
 
 // The databases that have been set aside. A kill may have left only the write-ahead log of one.
@@ -45,25 +36,6 @@ std::vector<fs::path> files_set_aside(const fs::path& folder) {
     last = number;
   }
   return files;
-}
-
-// A file or a folder. Closing a database's descriptor drops SQLite's locks, so it must not be open.
-void sync_path(const fs::path& path) {
-  const Descriptor opened(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  // SQLite makes the one, and says what is wrong with the other.
-  if (!opened.valid() && (errno == ENOENT || errno == EACCES)) return;
-  if (!opened.valid() || fsync(opened.get()) != 0)
-    throw Error("cannot sync {}: {}", path.string(), system_reason());
-}
-
-void rename_database(const fs::path& folder, const std::string& name) {
-  for (const std::string_view suffix : kSuffixes) {
-    const std::string from = (folder / kFileName).string().append(suffix);
-    const std::string to = (folder / name).string().append(suffix);
-    if (rename(from.c_str(), to.c_str()) != 0 && errno != ENOENT)
-      throw Error("cannot rename {}: {}", from, system_reason());
-  }
-  sync_path(folder);
 }
 
 Disk::Result result_of(const std::function<void()>& change, std::string& reason) {
@@ -185,11 +157,7 @@ void SqliteDisk::set_aside() {
 
 void SqliteDisk::abandon() {
   close();
-  end_salvage();
-  for (size_t number = 1;; ++number) {
-    const std::string name = fmt::format("abandoned-{}-{}", number, kFileName);
-    if (!is_there(folder_ / name)) return rename_database(folder_, name);
-  }
+  abandon_database(folder_);
 }
 
 std::unique_ptr<Salvage> SqliteDisk::salvage() {

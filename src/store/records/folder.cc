@@ -1,0 +1,58 @@
+#include "store/records/folder.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "base/error.h"
+
+namespace lazuli::store {
+
+namespace fs = std::filesystem;
+
+Descriptor claim_folder(const fs::path& folder) {
+  Descriptor claim(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (claim.get() < 0) throw Error("cannot open {}: {}", folder.string(), system_reason());
+  if (flock(claim.get(), LOCK_EX | LOCK_NB) != 0) throw Error("another replica is using {}", folder.string());
+  // SQLite syncs the folder, but not the entries that lead to it, of which any may be new.
+  for (fs::path above = canonical(folder); above.has_relative_path();) {
+    above = above.parent_path();
+    const Descriptor opened(open(above.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (opened.valid() && fsync(opened.get()) != 0 && (errno == EIO || errno == ENOSPC))
+      throw Error("cannot sync {}: {}", above.string(), system_reason());
+  }
+  return claim;
+}
+
+bool is_there(const fs::path& file) {
+  if (access(file.c_str(), F_OK) == 0) return true;
+  if (errno != ENOENT) throw Error("cannot look for {}: {}", file.string(), system_reason());
+  return false;
+}
+
+void sync_path(const fs::path& path) {
+  const Descriptor opened(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  // SQLite makes the one, and says what is wrong with the other.
+  if (!opened.valid() && (errno == ENOENT || errno == EACCES)) return;
+  if (!opened.valid() || fsync(opened.get()) != 0)
+    throw Error("cannot sync {}: {}", path.string(), system_reason());
+}
+
+void rename_database(const fs::path& folder, const std::string& name) {
+  for (const std::string_view suffix : kSuffixes) {
+    const std::string from = (folder / kFileName).string().append(suffix);
+    const std::string to = (folder / name).string().append(suffix);
+    if (rename(from.c_str(), to.c_str()) != 0 && errno != ENOENT)
+      throw Error("cannot rename {}: {}", from, system_reason());
+  }
+  sync_path(folder);
+}
+
+void abandon_database(const fs::path& folder) {
+  unlink((folder / kSalvagingName).c_str());
+  for (size_t number = 1;; ++number) {
+    const std::string name = fmt::format("abandoned-{}-{}", number, kFileName);
+    if (!is_there(folder / name)) return rename_database(folder, name);
+  }
+}
+
+}  // namespace lazuli::store

@@ -1,0 +1,30 @@
+// The files in a replica's folder. Each function throws Error.
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "base/descriptor.h"
+
+namespace lazuli::store {
+
+inline constexpr std::string_view kFileName = "store.db";
+inline constexpr std::array<std::string_view, 3> kSuffixes = {"-shm", "-wal", ""};
+inline constexpr std::string_view kSalvagingName = "salvaging";
+
+// Keeps every other process out while the result lives. Two replicas in one folder would count one copy
+// twice.
+Descriptor claim_folder(const std::filesystem::path& folder);
+
+bool is_there(const std::filesystem::path& file);
+// A file or a folder. Closing a database's descriptor drops SQLite's locks, so it must not be open.
+void sync_path(const std::filesystem::path& path);
+
+// These two need the database to be closed. The second keeps it as abandoned-N-store.db, which nothing reads
+// or overwrites, and ends any salvage.
+void rename_database(const std::filesystem::path& folder, const std::string& name);
+void abandon_database(const std::filesystem::path& folder);
+
+}  // namespace lazuli::store
