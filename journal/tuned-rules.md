@@ -168,7 +168,7 @@ Scaling has the figures for many nodes, and their limits.
 ## Regions
 
 A **region** is a value as bytes, in **pieces** of about 512 bytes. A subtree is a range of pieces. A packet only mentions a region, and its reader gets a
-**reference**. Entering one decodes one piece on that thread, and what lies below becomes further references. The code is in `src/graph/regions`.
+**reference**. Entering one decodes one piece on that thread, and what lies below becomes further references. The code is in `src/graph/codec/regions`.
 
 | Step | Rule | Why |
 | --- | --- | --- |
@@ -243,7 +243,7 @@ messages overtake them. On a link that is slower than 200 MB/s or longer than 1.
 
 ### Waits buy bytes
 
-The placeholders below one loan, or one fetched value, share a **purse** (`src/graph/fetching/purses.h`). Its credit fetches those that nothing waits for yet, up to
+The placeholders below one loan, or one fetched value, share a **purse** (`src/graph/hints/reading/purses.h`). Its credit fetches those that nothing waits for yet, up to
 1,024 in one request. Their home evaluates their cheap thunks first, so what is large among them then becomes a region.
 
 | Rule | Why |
@@ -367,7 +367,7 @@ that is withdrawn, 1 for a claim, or 2 plus the length of the value that follows
 ## Memo tables
 
 Each node has its own copy of a table, outside the heap. It is a write-once table, in which a lookup takes no lock. A key of one word stands for itself, and any
-other goes by a 120-bit hash. The code is in `src/memo` and `src/graph/memo`.
+other goes by a 120-bit hash. The code is in `src/memo` and `src/graph/hints/memo`.
 
 | An entry that is | Is |
 | --- | --- |

@@ -28,7 +28,7 @@
 //   Failure       stub          0       1         reason         kind    points to a message in Bytes
 //   Cell          stub          0       2                        kind    mutable: see machine/cells.h
 //
-// Marks are the global heap's (graph/tables/marks.h), and no part of the value.
+// Marks are the global heap's (graph/names/marks.h), and no part of the value.
 //
 // A thunk's states. The result overwrites word 1, and only then the header. Another thread may change the
 // header of anything with tag 0 at any time, but for a link's:

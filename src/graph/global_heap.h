@@ -15,7 +15,7 @@
 
 #include "base/time.h"
 #include "code/object.h"
-#include "graph/hands.h"
+#include "graph/hints/placement/hands.h"
 #include "graph/host.h"
 #include "machine/machine.h"
 #include "machine/spill/objects.h"

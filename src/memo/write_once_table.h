@@ -5,8 +5,9 @@
 //
 // Note [Write-once tables]
 // Every node of a run keeps its own copy, and pushes what it adds to the others: see
-// graph/memo/entry_exchange.h. Equal keys mean equal values, so it does not matter whose entry comes first.
-// An entry is a hint: it may come late, or never, or be dropped, and whoever misses it computes it again.
+// graph/hints/entries/entry_exchange.h. Equal keys mean equal values, so it does not matter whose entry comes
+// first. An entry is a hint: it may come late, or never, or be dropped, and whoever misses it computes it
+// again.
 //
 // An entry is *needed* once work that the job demands has made it or found it. The others can be dropped
 // first, so speculation takes no room from that work.

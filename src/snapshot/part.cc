@@ -1,7 +1,7 @@
 #include "snapshot/part.h"
 
 #include "code/loader.h"
-#include "graph/reliance.h"
+#include "graph/snapshots/reliance.h"
 #include "snapshot/heap_loader.h"
 #include "snapshot/heap_writer.h"
 #include "snapshot/work.h"

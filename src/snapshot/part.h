@@ -9,8 +9,8 @@
 #include <string>
 #include <string_view>
 
-#include "graph/crossings.h"
 #include "graph/global_heap.h"
+#include "graph/snapshots/crossings.h"
 #include "sched/scheduler.h"
 #include "snapshot/snapshot.pb.h"
 #include "snapshot/stream.h"

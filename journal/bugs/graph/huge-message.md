@@ -6,7 +6,7 @@ Case: review-6. Found by the tester who reviewed the code, a model.
 
 **Cause.** A packet holds its root whole, and was one message. The transport breaks a link for a message of over 1 GiB, or a queue of over 2 GiB.
 
-**Fix.** A bulk message of over 8 MiB goes in pieces, of which four may be unanswered (`src/graph/pieces.h`). Later bulk messages wait behind it, so their order holds.
+**Fix.** A bulk message of over 8 MiB goes in pieces, of which four may be unanswered (`src/graph/names/pieces.h`). Later bulk messages wait behind it, so their order holds.
 
 `Outlets::send` had the same mistake, by reading: it queued a segment's small chunks however slowly they left, and three large segments would pass 2 GiB.
 After each 64 MiB of small messages one now goes as a piece, so about 300 MiB can be under way. With that set to 300 bytes, 400 seeds of the simulator passed.

@@ -6,7 +6,7 @@ Cases: K35, W10, W11. Found by a review of the simulator's observer, by a model.
 table of its own.
 
 **Fix, for reports.** Their sparks have a mark among their variables. Each loan of such a thunk has a new address, and its placeholder gives up its own before a repair
-(`src/graph/thunks/varying.h`). That is enough because a report has one reader, and lies in no other value. The observer's exemption is gone.
+(`src/graph/names/varying.h`). That is enough because a report has one reader, and lies in no other value. The observer's exemption is gone.
 
 | Considered | Why not |
 | --- | --- |

@@ -18,7 +18,7 @@ An attempt that is out of memory, or waits for itself, is *stuck*. Its node coun
 comes before the node, so the search is repeated and evaluates it with no attempt. It then fails, or turns out to fit.
 
 Across nodes, a probe follows a task into its attempt. In a cycle through an attempt, that attempt is stuck, and only a cycle with none is `<<loop>>`
-(`src/graph/repair/cycles.h`).
+(`src/graph/protocol/cycles.h`).
 
 Counting such an attempt as overdue would never end if the node is needed. Counting it as failed would fail the job when the shortage was
 another task's doing, or when the cycle ran through another search's loser.

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "graph/regions/mention.h"
+#include "graph/codec/regions/mention.h"
 
 namespace lazuli::graph {
 namespace {

@@ -12,7 +12,7 @@
 #include <utility>
 #include <vector>
 
-#include "graph/address.h"
+#include "graph/names/address.h"
 #include "heap/collector.h"
 
 namespace lazuli::graph {

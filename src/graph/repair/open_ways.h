@@ -11,8 +11,8 @@
 
 #include <cstdint>
 
+#include "graph/names/placeholders.h"
 #include "graph/repair/routes.h"
-#include "graph/tables/placeholders.h"
 
 namespace lazuli::graph {
 

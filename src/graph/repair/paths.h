@@ -11,7 +11,7 @@
 #include <optional>
 
 #include "code/object.h"
-#include "graph/code_table.h"
+#include "graph/names/code_table.h"
 
 namespace lazuli::graph {
 

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "graph/packets/scratch.h"
+#include "graph/names/scratch.h"
 #include "graph/repair/paths.h"
 #include "graph/repair/routes.h"
 

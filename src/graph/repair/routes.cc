@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "graph/thunks/varying.h"
+#include "graph/names/varying.h"
 #include "machine/spill/objects.h"
 
 namespace lazuli::graph {

@@ -35,8 +35,8 @@
 #include <utility>
 #include <vector>
 
-#include "graph/address.h"
-#include "graph/tables/slab.h"
+#include "graph/names/address.h"
+#include "graph/names/slab.h"
 #include "heap/heap.h"
 
 namespace lazuli::graph {

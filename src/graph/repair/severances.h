@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "graph/address.h"
+#include "graph/names/address.h"
 
 namespace lazuli::graph {
 

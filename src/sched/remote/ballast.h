@@ -14,8 +14,8 @@
 #include <optional>
 #include <vector>
 
-#include "graph/inputs.h"
-#include "graph/packets/size_estimate.h"
+#include "graph/codec/size_estimate.h"
+#include "graph/hints/placement/inputs.h"
 #include "heap/heap.h"
 #include "sched/clock.h"
 #include "sched/local/spark_queue.h"

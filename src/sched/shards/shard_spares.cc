@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "graph/crossings.h"
+#include "graph/snapshots/crossings.h"
 #include "graph/tables.h"
 
 namespace lazuli::sched {

@@ -1,4 +1,4 @@
-#include "graph/thunks/branches.h"
+#include "graph/hints/copies/branches.h"
 
 #include "graph/tables.h"
 #include "unit/graph/heaps.h"

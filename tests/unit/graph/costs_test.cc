@@ -1,9 +1,9 @@
-#include "graph/thunks/costs.h"
+#include "graph/hints/copies/costs.h"
 
 #include <gtest/gtest.h>
 
 #include "base/processor_time.h"
-#include "graph/memo/entry_values.h"
+#include "graph/hints/entries/entry_values.h"
 #include "unit/graph/heaps.h"
 
 namespace lazuli::graph {

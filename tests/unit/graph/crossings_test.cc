@@ -1,5 +1,5 @@
 // What joining the parts of a snapshot keeps.
-#include "graph/crossings.h"
+#include "graph/snapshots/crossings.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 // One failure can stand for many different values. Nothing may take them for one.
 #include <set>
 
-#include "graph/crossings.h"
+#include "graph/snapshots/crossings.h"
 #include "graph/tables.h"
 #include "machine/spill/bales.h"
 #include "unit/graph/trees.h"

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "graph/crossings.h"
+#include "graph/snapshots/crossings.h"
 #include "graph/tables.h"
 #include "simulation/known_bug.h"
 #include "unit/graph/heaps.h"

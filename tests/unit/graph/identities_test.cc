@@ -2,7 +2,7 @@
 #include <numeric>
 #include <set>
 
-#include "graph/crossings.h"
+#include "graph/snapshots/crossings.h"
 #include "graph/tables.h"
 #include "machine/cells.h"
 #include "machine/failure.h"

@@ -2,7 +2,7 @@
 #include <functional>
 #include <ranges>
 
-#include "graph/crossings.h"
+#include "graph/snapshots/crossings.h"
 #include "graph/tables.h"
 #include "heaps.h"
 

@@ -1,9 +1,9 @@
 // Objects that are longer than a piece, a packet or a message can say.
 #include <sys/mman.h>
 
-#include "graph/crossings.h"
-#include "graph/regions/protocol.h"
-#include "graph/regions/sealer.h"
+#include "graph/codec/regions/sealer.h"
+#include "graph/protocol/regions/protocol.h"
+#include "graph/snapshots/crossings.h"
 #include "graph/tables.h"
 #include "machine/big.h"
 #include "unit/graph/trees.h"

@@ -3,7 +3,7 @@
 #include <bit>
 #include <random>
 
-#include "graph/crossings.h"
+#include "graph/snapshots/crossings.h"
 #include "graph/tables.h"
 #include "unit/graph/heaps.h"
 

@@ -1,8 +1,8 @@
 // An address, a path or a key means one value, or none.
+#include "graph/codec/packets/mentions.h"
 #include "graph/collection/collection.h"
-#include "graph/packets/mentions.h"
+#include "graph/hints/copies/thunk_keys.h"
 #include "graph/tables.h"
-#include "graph/thunks/thunk_keys.h"
 #include "machine/joint.h"
 #include "unit/graph/heaps.h"
 

@@ -1,6 +1,6 @@
 #include <random>
 
-#include "graph/pieces.h"
+#include "graph/names/pieces.h"
 #include "unit/graph/heaps.h"
 
 namespace lazuli::graph {

@@ -1,6 +1,6 @@
 // What a reader fetches ahead, of data that is in no region.
-#include "graph/fetching/fetcher.h"
-#include "graph/regions/exchange.h"
+#include "graph/protocol/fetcher.h"
+#include "graph/protocol/regions/exchange.h"
 #include "machine/failure.h"
 #include "simulation/known_bug.h"
 #include "unit/graph/trees.h"

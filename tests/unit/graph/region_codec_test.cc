@@ -5,7 +5,7 @@
 
 #include <random>
 
-#include "graph/regions/reference.h"
+#include "graph/codec/regions/reference.h"
 #include "unit/graph/awaited_region.h"
 #include "unit/graph/trees.h"
 

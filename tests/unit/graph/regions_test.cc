@@ -1,7 +1,7 @@
 // What a reader of regions asks for, and what becomes of them afterwards.
 #include <random>
 
-#include "graph/regions/reference.h"
+#include "graph/codec/regions/reference.h"
 #include "machine/failure.h"
 #include "simulation/known_bug.h"
 #include "unit/graph/trees.h"

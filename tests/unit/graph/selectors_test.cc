@@ -1,7 +1,7 @@
 // Selectors that another evaluator enters while a sealer looks through them.
 #include <thread>
 
-#include "graph/packets/packet.h"
+#include "graph/codec/packet.h"
 #include "unit/graph/heaps.h"
 
 namespace lazuli::graph {

@@ -1,5 +1,5 @@
-#include "graph/crossings.h"
-#include "graph/reliance.h"
+#include "graph/snapshots/crossings.h"
+#include "graph/snapshots/reliance.h"
 #include "unit/graph/heaps.h"
 
 namespace lazuli::graph {

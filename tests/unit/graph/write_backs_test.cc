@@ -1,5 +1,5 @@
-#include "graph/crossings.h"
-#include "graph/fetching/demands.h"
+#include "graph/protocol/demands.h"
+#include "graph/snapshots/crossings.h"
 #include "unit/graph/heaps.h"
 
 namespace lazuli::graph {

@@ -4,8 +4,8 @@
 #include <memory>
 #include <thread>
 
-#include "graph/memo/entry_exchange.h"
-#include "graph/memo/entry_values.h"
+#include "graph/hints/entries/entry_exchange.h"
+#include "graph/hints/entries/entry_values.h"
 #include "unit/graph/heaps.h"
 
 namespace lazuli::graph {

@@ -1,0 +1,48 @@
+#include "graph/codec/packets/measure.h"
+
+namespace lazuli::graph {
+
+namespace {
+
+constexpr size_t kMentionBytes = 16;
+
+}  // namespace
+
+bool Measure::fits(std::span<const Value> roots, PeerId reader, Scope scope, size_t limit_bytes) {
+  size_t bytes = 0;
+  const auto count = [&](Value object) {
+    bytes += least_bytes(object) + object.header().pointer_count();
+    walk_.push(object, 0, object.header().pointer_count());
+  };
+  const auto is_left_out = [&](Value object) {
+    if (is_leaf(object)) return false;
+    if (is_far(object.header())) return true;
+    if (object.is_evaluated() && Origins::may_have(object.header())) {
+      const Origin origin = tables_.regions.origins().find(object);
+      bytes += origin ? kMentionBytes : 0;
+      if (origin && !origin.region->is_declined) return true;
+    }
+    const Entry entry = directory_.find(object);
+    const bool is_for_loan = !roots.front().is_evaluated();
+    return entry != kNoEntry &&
+           (directory_.is_reader(entry, reader) || (is_for_loan && directory_.is_widespread(entry)) ||
+            directory_.address(entry).origin == reader ||
+            ((scope == Scope::Private || !object.is_evaluated()) && directory_.has(entry, Flag::Shared)));
+  };
+  walk_.start(Order::DepthFirst);
+  for (const Value root : roots) {
+    if (const Value value = follow(root); !value.is_immediate() && value.kind() <= Kind::Selector)
+      count(value);
+  }
+  while (!walk_.empty() && bytes <= limit_bytes) {
+    const Value value = follow_selectors(walk_.top().slot());
+    const bool is_variable = !walk_.top().object.is_evaluated();
+    walk_.advance();
+    const bool is_sent =
+        value.is_evaluated() ? !value.is_immediate() : is_variable && value.header().is_thunk();
+    if (is_sent && !is_left_out(value)) count(value);
+  }
+  return bytes <= limit_bytes;
+}
+
+}  // namespace lazuli::graph

@@ -1,0 +1,29 @@
+// Regions as plain objects, for a copy of the heap that will outlive the tables. It needs a pause, or a
+// process that was forked in one. It may allocate and resolve references, and it neither sends nor collects.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+
+#include "code/object.h"
+#include "graph/names/address.h"
+
+namespace lazuli::graph {
+
+struct Tables;
+
+struct PieceName {
+  PeerId home = kNoPeer;  // kNoPeer if only the route is left.
+  uint64_t region = 0;
+  uint64_t piece = 0;
+  Value route;
+};
+
+// What a reference stands for, if its piece is here. Further references may lie below that.
+std::optional<Value> local_value(Tables& tables, Value reference);
+PieceName name_of(Tables& tables, Value reference);
+// Shows what every name that another node may have for a piece of this node's regions stands for.
+void for_each_piece(Tables& tables, const std::function<void(uint64_t region, uint64_t piece, Value)>& visit);
+
+}  // namespace lazuli::graph

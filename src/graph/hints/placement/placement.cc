@@ -1,0 +1,149 @@
+#include "graph/hints/placement/placement.h"
+
+#include <algorithm>
+
+#include "graph/codec/packet.h"
+#include "graph/hints/placement/hands.h"
+#include "graph/hints/placement/whereabouts.h"
+#include "policy/placement.h"
+
+namespace lazuli::graph {
+namespace {
+
+// A result's references are among so many of its objects.
+constexpr size_t kHeadObjects = 256;
+// An input that has more here stays, whatever it has elsewhere.
+constexpr size_t kMostObjects = 4096;
+constexpr size_t kUnknownBytes = kLargePacketBytes;
+// A spark that waits here would follow its reader as a loan.
+constexpr size_t kUnstartedBytes = kMaxPacketBytes;
+
+}  // namespace
+
+PeerId Placement::place(Value spark, Value sibling, PeerId sender, size_t least_bytes) {
+  if (tables_.placeholders.size() == 0) return kNoPeer;
+  const Entry own = tables_.directory.find(spark);
+  is_borrowed_ = own != kNoEntry && tables_.directory.has(own, Flag::Shared);
+  sender_ = sender;
+  is_reluctant_ = least_bytes > 0;
+  code_ = tables_.code.of(spark.header()).number;
+  is_link_ = false;
+  shares_.clear();
+  pending_.clear();
+  next_pending_ = 0;
+  size_t here_bytes = 0;
+  for (const Value input : inputs_.of(spark, sibling)) {
+    // Its first element says nothing of where the others are.
+    if (is_hand(input)) continue;
+    if (input.is_evaluated()) {
+      pending_.push_back(input);
+    } else {
+      here_bytes += count(input, kUnknownBytes);
+    }
+  }
+  // A spark that holds its input directly may be the top of a walk, which would fetch a whole tree.
+  here_bytes += shares_.empty() ? least_bytes : std::min(least_bytes, kUnknownBytes / 4);
+  here_bytes += weigh(kHeadObjects);
+  if (shares_.empty()) return kNoPeer;
+  here_bytes += weigh(kMostObjects);
+  if (next_pending_ < pending_.size()) return kNoPeer;
+  absl::InlinedVector<size_t, 4> bytes;
+  for (const Share& share : shares_) bytes.push_back(share.bytes);
+  const std::optional<size_t> best = policy::best_home(bytes, here_bytes);
+  return best && draws(shares_[*best].first, spark) ? shares_[*best].place : kNoPeer;
+}
+
+bool Placement::would_wait(Value spark, Value sibling) {
+  return std::ranges::any_of(inputs_.of(spark, sibling), [&](Value input) {
+    const Placeholder* record = tables_.placeholders.of(input);
+    return record != nullptr ? record->is_lent() : !input.is_evaluated() && input.header().is_blackhole();
+  });
+}
+
+// A thief keeps what it was given, since the lender has weighed that. And no spark goes straight back.
+bool Placement::may_follow(PeerId home, bool is_lent) const {
+  return home != kSelf && (is_lent || !is_borrowed_ || (sender_ != kNoPeer && home != sender_));
+}
+
+size_t Placement::count(Value remote, size_t unknown_bytes) {
+  const std::optional<Whereabouts> found = whereabouts(tables_, remote);
+  if (!found) return 0;
+  if (found->home == kSelf) return found->bytes;
+  const Placeholder* record = tables_.placeholders.of(remote);
+  const bool is_lent = record != nullptr && record->is_lent();
+  // What has been asked for is on its way here.
+  if (record != nullptr && !is_lent && (record->role != Placeholder::Role::Value || record->asked != kNoPeer))
+    return 0;
+  if (is_reluctant_ && is_lent && record->role == Placeholder::Role::Spark) return 0;
+  if (is_lent && record->code == code_) {
+    if (links_.contains(record->address)) return 0;
+    is_link_ = true;
+  }
+  if (may_follow(found->home, is_lent)) {
+    add(found->home, found->bytes > 0 ? found->bytes : unknown_bytes,
+        {found->name, record == nullptr ? Reference::of(remote).piece : 0});
+  }
+  return 0;
+}
+
+// A look at the top of a shard must not make this node its owner.
+bool Placement::count_decoded(Value object) {
+  const Origin origin =
+      Origins::may_have(object.header()) ? tables_.regions.origins().find(object) : Origin{};
+  if (!origin || origin.piece != piece::kRoot || !may_follow(origin.region->home(), false) ||
+      tables_.links.is_suspected(origin.region->home()))
+    return false;
+  const Region& region = *origin.region;
+  add(region.home(), region.is_known() ? region.manifest().weight_bytes : region.label.estimate_bytes,
+      {region.label.address, origin.piece});
+  return true;
+}
+
+void Placement::add(PeerId home, size_t bytes, Name name) {
+  if (bytes == 0) return;
+  const auto share = std::ranges::find(shares_, home, &Share::place);
+  (share == shares_.end() ? shares_.emplace_back(Share{home, 0, name}) : *share).bytes += bytes;
+}
+
+size_t Placement::weigh(size_t objects) {
+  size_t bytes = 0;
+  for (; objects > 0 && next_pending_ < pending_.size(); --objects) {
+    const Value object = pending_[next_pending_++];
+    if (count_decoded(object)) continue;
+    const std::span<const Value> fields = object.pointers();
+    bytes += least_bytes(object) + fields.size();
+    for (const Value field : fields.first(std::min(fields.size(), kHeadObjects))) {
+      const Value value = follow_selectors(field);
+      if (value.is_evaluated()) {
+        if (!value.is_immediate() && pending_.size() <= kHeadObjects + kMostObjects)
+          pending_.push_back(value);
+      } else if (is_reluctant_ && value.header().is_thunk() && tables_.code.of(value.header()).is_sparked) {
+        bytes += kUnstartedBytes;
+      } else if (value.kind() == Kind::Remote) {
+        const Placeholder* record = tables_.placeholders.of(value);
+        bytes += count(value,
+                       record != nullptr && record->role == Placeholder::Role::Spark ? kFirstPacketBytes : 0);
+      }
+    }
+  }
+  return bytes;
+}
+
+bool Placement::draws(Name input, Value spark) {
+  Directory& directory = tables_.directory;
+  if (uses_.size() >= prune_at_) {
+    absl::erase_if(uses_, [&](const auto& use) { return directory.find(use.first.first.first) == kNoEntry; });
+    absl::erase_if(links_, [&](Address link) { return directory.find(link) == kNoEntry; });
+    prune_at_ = 2 * uses_.size() + 1024;
+  }
+  Use& use = uses_[{input, spark.header().low()}];
+  const Entry last = use.spark ? directory.find(use.spark) : kNoEntry;
+  use.is_shared = use.is_shared || (last != kNoEntry && !directory.value(last).is_evaluated() &&
+                                    directory.value(last) != spark);
+  if (use.is_shared) return false;
+  use.spark = directory.address(directory.name(spark));
+  if (is_link_) links_.insert(use.spark);
+  return true;
+}
+
+}  // namespace lazuli::graph

@@ -1,0 +1,130 @@
+#include "graph/hints/reading/read_ahead.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace lazuli::graph {
+namespace {
+
+constexpr size_t kProbeBytes = 256;
+constexpr size_t kSlowGrowthBytes = size_t{16} << 10;
+constexpr size_t kExtras = 32;
+// A spark can do nothing until it has its input, and a small table of thunks should take one round trip.
+constexpr size_t kInputExtras = 256;
+constexpr size_t kMaxScanExtras = 1024;
+constexpr size_t kSearchedPerExtra = 4;
+constexpr size_t kMaxScattered = 64;
+
+bool is_idle(const Placeholder* record) {
+  return record != nullptr && record->asked == kNoPeer && record->failures == 0;
+}
+
+// Whether everything before the placeholder has been read or asked for.
+bool is_next(Placeholders& placeholders, Frontier& frontier, size_t index) {
+  while (frontier.cursor < index && !is_idle(placeholders.find(frontier.members[frontier.cursor])))
+    ++frontier.cursor;
+  return std::exchange(frontier.cursor, index + 1) == index;
+}
+
+// A packet comes to the elements of a list whose tail is its first field on the way back, so they are read
+// from the last to the first.
+void turn_if_read_backwards(Placeholders& placeholders, Frontier& frontier, size_t index) {
+  std::vector<Id>& members = frontier.members;
+  if (frontier.cursor != members.size() || index + 2 != members.size() || members.size() <= kExtras ||
+      frontier.order != Order::DepthFirst)
+    return;
+  std::ranges::reverse(members);
+  frontier.offsets.clear();
+  frontier.cursor = 0;
+  for (size_t place = 0; place < members.size(); ++place) {
+    if (Placeholder* record = placeholders.find(members[place]);
+        record != nullptr && record->frontier.get() == &frontier)
+      record->index = place;
+  }
+}
+
+// To come to the first element of a list whose elements are all thunks is to have read none of its cells.
+size_t bytes_before(const Frontier& frontier, size_t index) {
+  return frontier.offsets.empty() ? frontier.bytes
+                                  : std::min<size_t>(frontier.bytes, frontier.offsets[index]);
+}
+
+}  // namespace
+
+void note_miss(Placeholders& placeholders, Placeholder& record) {
+  if (!record.frontier || record.wish.budget_bytes != 0) return;
+  Frontier& frontier = *record.frontier;
+  turn_if_read_backwards(placeholders, frontier, record.index);
+  const bool is_in_order = is_next(placeholders, frontier, record.index);
+  const bool is_first = frontier.misses++ == 0;
+  frontier.scan_length = is_in_order ? frontier.scan_length + 1 : 0;
+  const size_t bytes = std::max(2 * frontier.bytes, kFirstPacketBytes);
+  const size_t extras = frontier.scan_length < 2 ? frontier.misses
+                        : frontier.spark_code && frontier.order == Order::Spine
+                            ? kExtras
+                            : 2 * (frontier.misses + frontier.extras);
+
+  if (!is_in_order && Placeholders::id(record) == frontier.spine) {
+    record.wish = {.budget_bytes = 2 * bytes, .order = Order::Spine};
+  } else if (is_first && is_in_order && frontier.order == Order::DepthFirst) {
+    record.wish = {.budget_bytes = (bytes < kSlowGrowthBytes ? 1 : 2) * bytes,
+                   .extras = frontier.members.size(),
+                   .goes_on = true};
+  } else if (record.is_ready()) {
+    record.wish = is_in_order ? Wish{kFirstPacketBytes, extras} : Wish{kProbeBytes, 0, Order::BreadthFirst};
+  } else {
+    const bool is_probe =
+        !is_in_order && frontier.bytes > 0 && bytes < kSlowGrowthBytes && frontier.order != Order::Spine;
+    record.wish = {
+        .budget_bytes = bytes, .extras = extras, .order = is_probe ? Order::BreadthFirst : Order::DepthFirst};
+  }
+  if (is_in_order || record.wish.order == Order::Spine)
+    record.wish.read_bytes = bytes_before(frontier, record.index);
+}
+
+void size_fetch(Placeholders& placeholders, const Placeholder& record, Fetch& fetch) {
+  const Wish& wish = record.wish;
+  fetch.budget_bytes = wish.budget_bytes != 0 ? wish.budget_bytes : kFirstPacketBytes;
+  fetch.read_bytes = wish.read_bytes;
+  fetch.order = wish.order;
+  fetch.goes_on = wish.goes_on;
+  if (!record.frontier || record.failures > 0) return;
+
+  Frontier& frontier = *record.frontier;
+  fetch.is_first = frontier.is_input;
+  if (frontier.bytes >= 2 * kFirstPacketBytes)
+    fetch.serving = std::max(fetch.serving, Fetch::Serving::NoRelay);
+  // The source cannot tell which dropped extras it has already sent again.
+  const Placeholder* last = placeholders.find(frontier.request);
+  if (record.was_dropped && last != nullptr && last != &record && last->asked != kNoPeer) return;
+  frontier.request = Placeholders::id(record);
+  fetch.sure_extras = wish.extras;
+  size_t wanted = frontier.is_input && frontier.misses == 1 ? kInputExtras : kExtras;
+  wanted = wish.goes_on ? kMaxScanExtras : std::clamp(wish.extras, wanted, kMaxScanExtras);
+  if (wish.order == Order::Spine || (record.is_ready() && !wish.goes_on && frontier.scan_length < 2))
+    wanted = 0;
+
+  const std::vector<Id>& members = frontier.members;
+  for (size_t i = 1; i < members.size() && i <= kSearchedPerExtra * wanted && fetch.extras.size() < wanted;
+       ++i) {
+    const Placeholder* other = placeholders.find(members[(record.index + i) % members.size()]);
+    if (is_idle(other) && other->source == record.source && other->was_dropped == record.was_dropped) {
+      fetch.extras.push_back(other->address);
+    }
+  }
+}
+
+std::vector<Placeholder*> scattered_followers(Placeholders& placeholders, const Placeholder& record) {
+  std::vector<Placeholder*> followers;
+  if (!record.frontier || record.frontier->scan_length < 2) return followers;
+  const std::vector<Id>& members = record.frontier->members;
+  const size_t wanted = std::min(4 * record.frontier->scan_length, kMaxScattered);
+  for (size_t i = record.index + 1; i < std::min(record.index + 1 + wanted, members.size()); ++i) {
+    Placeholder* other = placeholders.find(members[i]);
+    // Those on the same node go as extras.
+    if (is_idle(other) && other->source != record.source) followers.push_back(other);
+  }
+  return followers;
+}
+
+}  // namespace lazuli::graph

@@ -1,0 +1,69 @@
+// Finds cycles of waits that span nodes or repairs. Not thread-safe.
+//
+// Note [Cycles of waits]
+// A task waits for one object, and a request for one value, so from any wait there is one way on. A repair or
+// a demanded request that stays open sends a probe along it. The probe marks the request that it passes after
+// 1, 2, 4... hops, and has found a cycle when it meets its mark again.
+//
+// A task's wait means "this value needs that one", and a request means "this value is that one". A cycle of
+// those with a task in it is a value that needs itself, whenever each part was seen: <<loop>>. A repair's
+// wait means neither, so a cycle through one only shows that some route in it is useless. One repair gives
+// way and tries its next, and comes back to this one later, since the fault may have been another's.
+//
+// Nor does a search need what its attempt waits for. So in a cycle through an attempt, that gives way before
+// anything else: it is stuck (see Note [Attempts]). If the search needs that node after all, the cycle forms
+// again with no attempt in it.
+#pragma once
+
+#include <optional>
+#include <queue>
+#include <string>
+#include <vector>
+
+#include "graph/codec/messages.h"
+#include "graph/protocol/demands.h"
+#include "graph/protocol/fetcher.h"
+#include "graph/repair/waits.h"
+#include "graph/tables.h"
+
+namespace lazuli::graph {
+
+class Cycles {
+ public:
+  Cycles(Tables& tables, Fetcher& fetcher, Demands& demands)
+      : tables_(tables), fetcher_(fetcher), demands_(demands) {}
+
+  void on_probe(PeerId from, Probe probe);
+  // Returns when to call it again.
+  Time step(Time now);
+  // As in GlobalHeap.
+  std::string standstill(std::optional<machine::TaskId> root);
+  void set_wait_for_turns(Duration total) { standstill_.set_wait_for_turns(total); }
+
+ private:
+  struct Timer {
+    Time at;
+    Duration interval;
+    Id request;
+    std::optional<uint32_t> repair_try;  // It ends with that try.
+    bool is_extra = false;               // The request has another, so it ends at the longest interval.
+
+    bool operator<(const Timer& other) const {
+      return std::pair(at, request) > std::pair(other.at, other.request);
+    }
+  };
+
+  // The open request by which a chain of waits leaves this node, or null.
+  Placeholder* request_at(PeerId asker, Id request, const WaitsEnd& end);
+  void end_attempt(machine::TaskId attempt, const Placeholder& record);
+  void pass_on(Placeholder& record, Probe probe);
+  void end_cycle(Placeholder& record, const Probe& probe);
+
+  Tables& tables_;
+  Fetcher& fetcher_;
+  Demands& demands_;
+  std::priority_queue<Timer> timers_;
+  Standstill standstill_{tables_};
+};
+
+}  // namespace lazuli::graph

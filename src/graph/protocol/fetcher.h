@@ -1,0 +1,117 @@
+// The asking side: gets the values of this node's placeholders. Not thread-safe.
+//
+//             wanted                   reply
+//     idle ------------> asked ------------------------> resolved
+//      ^  <-------------  |  ^
+//    made    declined     |  '-- redirected: ask a node that has asked before
+//                         |
+//                         '-- "lost", or the peer is lost: ask the next of
+//                               1. its holder
+//                               2. the anchors of its route (see Note [Routes])
+//                               3. the origin of its address
+//                             and with none left, it is resolved to a Lost failure
+//
+// A spark's placeholder starts as asked. One for a lost loan becomes its recipe again. Any other stays a
+// placeholder until its value is evaluated, so a repair that waits for itself is never taken for <<loop>>.
+//
+// Note [Shortcuts]
+// Only a placeholder's holder is sure to have the value, or a placeholder with a holder of its own. Holds
+// form no cycle, so while nothing fails they lead to the value. To ask any other node is a shortcut. That
+// node may have dropped the value and been told of it again, even by the asker, so it answers "lost" unless
+// it has the value, has lent it, or is a relay. In a cycle of waits, a shortcut gives way first.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/bytes.h"
+#include "graph/codec/messages.h"
+#include "graph/codec/packets/unpacker.h"
+#include "graph/hints/reading/purses.h"
+#include "graph/hints/reading/read_ahead.h"
+#include "graph/protocol/regions/buyer.h"
+#include "graph/repair/open_ways.h"
+#include "graph/repair/waypoints.h"
+#include "graph/tables.h"
+
+namespace lazuli::graph {
+
+class Fetcher {
+ public:
+  Fetcher(Tables& tables, Unpacker& unpacker, Buyer& buyer)
+      : tables_(tables), unpacker_(unpacker), buyer_(buyer) {}
+
+  // Something waits for a Remote. It may be resolved within the call.
+  void want(Value remote, bool demanded, uint64_t task = 0);
+  // Likewise, and it is a task of this node.
+  void enter(Value remote, bool demanded, uint64_t task);
+  // Nothing waits for it yet, so the source declines unless it is quick to answer. Null is ignored.
+  void fetch_ahead(Placeholder* record, bool grows);
+  // Likewise, and the source declines unless it has the value.
+  void look_at(Placeholder* record);
+  // The fetches of placeholders that were doomed, and have proved live. See Note [Doomed garbage].
+  void send_held_back();
+  // Gives up on the open request, and tries the next way.
+  void fail_over(Placeholder& record);
+
+  void on_reply(ByteReader& in, PeerId from);
+  void on_redirect(ByteReader& in, PeerId from);
+  void on_moved(ByteReader& in, PeerId from);
+  void on_decline(ByteReader& in, PeerId from);
+  // As in GlobalHeap.
+  bool take_back(PeerId borrower);
+  void on_peer_lost(PeerId peer);
+
+  // For the placeholders that a loan has left.
+  void on_loan(Frontier frontier) { purses_.add(std::move(frontier), {}); }
+
+  // The requests that have become demanded since the last call.
+  std::vector<Id> take_demanded() { return std::exchange(demanded_, {}); }
+  // Likewise those that have asked an anchor.
+  std::vector<Id> take_repairs() { return std::exchange(repairs_, {}); }
+  // Whether a value has been given up as lost since the last call.
+  bool take_loss() { return std::exchange(has_loss_, false); }
+
+ private:
+  struct Reply {
+    Value value;
+    Value next;  // What to fetch ahead, unless it is evaluated.
+    size_t bytes = 0;
+  };
+
+  struct HeldBack {
+    uint32_t requests = 0;  // As in its record.
+    Fetch fetch;
+  };
+
+  [[nodiscard]] bool is_doomed(const Placeholder& record) const;
+  bool may_ask_unwanted(const Placeholder* record);
+  Placeholder* open_record(Id request, PeerId peer);
+  Reply read_reply(ByteReader& in, PeerId from, const Placeholder& asked, Value route);
+  void spend(const std::shared_ptr<Purse>& purse, Placeholder* awaited = nullptr);
+  void keep(const Placeholder& asked, Value route, const Reply& reply);
+  void ask(Placeholder& record);
+  void ask_for_overrun(Placeholder& record);
+  bool ask_anchor(Placeholder& record, Anchor anchor);
+  void send(Placeholder& record, PeerId to, Fetch fetch);
+  void change_source(Placeholder& record, PeerId source);
+  void follow_relay(const Placeholder& record);
+  void recall(Placeholder& record);
+  // Returns whether its address now stands for nothing here. See Note [Varying thunks].
+  bool unbind_if_varying(const Placeholder& record);
+  static void turn_to_holder(Placeholder& record);
+  void give_up(Placeholder& record);
+
+  Tables& tables_;
+  Waypoints waypoints_{tables_};
+  Unpacker& unpacker_;
+  Purses purses_{tables_};
+  Buyer& buyer_;
+  OpenWays open_ways_{tables_.placeholders};
+  std::vector<Id> demanded_;
+  std::vector<Id> repairs_;
+  std::vector<HeldBack> held_back_;
+  bool has_loss_ = false;
+};
+
+}  // namespace lazuli::graph

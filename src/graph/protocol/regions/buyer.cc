@@ -1,0 +1,584 @@
+#include "graph/protocol/regions/buyer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "policy/credit.h"
+
+namespace lazuli::graph {
+namespace {
+
+// What one family may have asked for and not yet decoded.
+constexpr size_t kMostCreditBytes = size_t{32} << 20;
+constexpr size_t kLimitPerCredit = 64;
+// Beyond its credit, a wait may bring so many pieces.
+constexpr size_t kFreePieces = 16;
+// A purchase has all of a region sealed, so the credit must cover one part in so many.
+constexpr int64_t kBytesPerCreditByte = 8;
+constexpr size_t kMaxSiblings = 2048;
+constexpr uint32_t kReadingsOfAColumn = 4;
+constexpr uint64_t kLargestPerMeanColumn = 8;
+constexpr uint32_t kWaitsPerWhole = 6;  // For one region, whatever its columns.
+constexpr size_t kMaxHabits = 128;
+constexpr uint8_t kMaxRedirects = 8;
+// A relay may be waiting for a long seal, or may have lost its core.
+constexpr Duration kPatienceWithRelay = 2s;
+constexpr size_t kRememberedTasks = 4096;
+
+// A task may want only a look at the top of each of many large regions, and it waits for their seals too.
+// The first of a family may seem small and yet be a long list, of which it reads ten cells.
+bool earns(const Region& region, uint32_t piece) {
+  const Family& family = *region.supply.family;
+  const bool is_alone = family.waits == 1 && family.members.size() == 1;
+  return piece != piece::kRoot || region.is_rest || (region.is_small() && !is_alone) || family.has_columns;
+}
+
+uint64_t serial_of(const Region* region) { return region->supply.serial; }
+
+bool is_bought(const Region* region) {
+  return region->is_known() && region->supply.bought == region->manifest().pieces;
+}
+
+// Visits the region that was last waited for, and the later parts of its result. If tasks cross the family,
+// the later ones follow, and then the earlier ones of its cohort. It stops when `visit` returns false.
+template <typename Visit>
+void visit_siblings(Family& family, const Visit& visit) {
+  const std::vector<Region*>& members = family.members;
+  const size_t first = std::ranges::lower_bound(members, family.last.serial, {}, serial_of) - members.begin();
+  const auto goes_on = [&](size_t index) {
+    return members[index]->is_cut_off || !members[index]->is_rooted || visit(*members[index]);
+  };
+  const bool has_last = first < members.size() && members[first]->supply.serial == family.last.serial;
+  for (size_t index = first; index < std::min(members.size(), first + kMaxSiblings); ++index) {
+    const uint32_t column = members[index]->label.column;
+    const bool is_in_row =
+        index == first
+            ? has_last
+            : members[index]->is_rest || (column != kNoColumn && column > members[index - 1]->label.column);
+    if (!(family.is_crossed || is_in_row) || !goes_on(index)) return;
+  }
+  if (!family.is_crossed) return;
+  for (size_t index = first; index-- > first - std::min(first, kMaxSiblings);) {
+    if (members[index]->supply.cohort != family.last.cohort || !goes_on(index)) return;
+  }
+}
+
+}  // namespace
+
+void Buyer::want(Value remote, uint64_t task) {
+  if (settle(remote) ||
+      std::ranges::any_of(waits_, [&](const Wait& wait) { return wait.remote.get() == remote; }))
+    return;
+  const Reference reference = Reference::of(remote);
+  Region& region = reference.region();
+  Family& family = *region.supply.family;
+  waits_.push_back({{tables_.heap, remote},
+                    {tables_.heap, reference.card},
+                    reference.piece,
+                    reference.span,
+                    tables_.host.now()});
+  ++tables_.counters.fetch_round_trips;
+  if (family.waits++ == 0) buying_.push_back(&family);
+  if (region.is_rooted)
+    note_place(family,
+               {region.supply.serial, region.supply.cohort, region.column_of(reference.piece),
+                region.label.column != kNoColumn},
+               task);
+  earn(family, region.home(), earns(region, reference.piece) ? 1 : 0, {});
+  if (family.is_read_in_columns()) buy_habits(family);
+  ask_for(region, reference.piece, reference.span);
+  if (region.is_rooted && ++region.supply.waits >= kWaitsPerWhole) buy_rest(region);
+  sort_leads();
+  buy_leads(family);
+  if (region.is_rooted)
+    family.is_read_in_columns() ? buy_column(family, family.last.column) : buy_whole(family);
+  post_.flush();
+}
+
+bool Buyer::hand_over(Value remote) {
+  const Reference reference = Reference::of(remote);
+  const char8_t* const bytes = reference.region().bytes_of(reference.piece);
+  if (bytes == nullptr || !tables_.regions.is_long(bytes)) return false;
+  reference.region().is_due = true;
+  tables_.machine.resolve(remote, reference.make(tables_.heap));
+  return true;
+}
+
+bool Buyer::settle(Value remote) {
+  if (tables_.regions.open(remote)) return true;
+  const Reference reference = Reference::of(remote);
+  Region& region = reference.region();
+  if (piece::is_exit(reference.piece) && !region.is_cut_off && !region.is_own()) {
+    tables_.machine.resolve(remote, placeholder_for_exit(reference));
+    return true;
+  }
+  // Otherwise the piece is malformed, or there is no such piece.
+  const bool can_come = !region.is_own() && region.bytes_of(reference.piece) == nullptr &&
+                        (!region.is_known() || region.index_of(reference.piece) < region.manifest().pieces);
+  if (can_come && !region.is_cut_off) return false;
+  tables_.regions.cut_off(region);
+  tables_.machine.resolve(remote, tables_.regions.repair(reference));
+  return true;
+}
+
+// An exit is likely to be the rest of a stream.
+Value Buyer::placeholder_for_exit(const Reference& reference) {
+  const Region& region = reference.region();
+  const Address address = Regions::address_of_exit(region, reference.piece);
+  const Entry entry = tables_.directory.find(address);
+  if (const Placeholder* known = tables_.placeholder_at(entry);
+      known != nullptr && !known->is_let_go && !tables_.directory.is_doomed(entry))
+    return known->remote;
+  const size_t bytes =
+      std::clamp<size_t>(region.is_known() ? region.manifest().bytes : 0, kFirstPacketBytes, kMaxPacketBytes);
+  const Wish wish = region.is_known() && region.manifest().exits == 1
+                        ? Wish{.budget_bytes = bytes, .goes_on = true, .read_bytes = bytes}
+                        : Wish{};
+  Placeholder& record =
+      tables_.placeholders.make({.address = address, .source = region.home(), .is_lazy = true, .wish = wish},
+                                tables_.regions.route_of(reference));
+  tables_.placeholders.take_hold(record, region.home(), true);
+  if (!tables_.directory.is_doomed(entry)) tables_.directory.bind(address, record.remote);
+  exits_.push_back({Placeholders::id(record), {tables_.heap, reference.card}});
+  return record.remote;
+}
+
+bool Buyer::can_wake() const {
+  return std::ranges::any_of(waits_, [](const Wait& wait) {
+    const Region& region = Card::region(wait.card.get());
+    return region.is_cut_off || region.state() == Region::State::Named ||
+           (region.is_known() && (region.index_of(wait.piece) >= region.manifest().pieces ||
+                                  !region.supply.is_asked[region.index_of(wait.piece)]));
+  });
+}
+
+void Buyer::wake() {
+  std::erase_if(exits_,
+                [&](const Exit& exit) { return tables_.placeholders.find(exit.placeholder) == nullptr; });
+  if (waits_.empty()) return;
+  std::erase_if(waits_, [&](const Wait& wait) {
+    Region& region = Card::region(wait.card.get());
+    // What it has been resolved to may be another reference, which has waits of its own.
+    const Value remote = wait.remote.get();
+    const bool is_same = Reference::is(remote) && Reference::of(remote).card == region.card &&
+                         Reference::of(remote).piece == wait.piece;
+    if (is_same && !hand_over(remote) && !settle(remote)) {
+      ask_for(region, wait.piece, wait.span);
+      return false;
+    }
+    spdlog::trace(
+        "wait at {:.6f} on {}: {} us for piece {} of region {} of {}, family {}, {} bytes, credit {}",
+        seconds(wait.since.time_since_epoch()), tables_.options.self.address.str(),
+        (tables_.host.now() - wait.since) / 1us, static_cast<int32_t>(wait.piece),
+        static_cast<uint32_t>(region.label.address.slot), tables_.links.peer(region.home()).address.str(),
+        region.label.family, region.is_known() ? region.manifest().bytes : 0,
+        region.supply.family->credit_bytes);
+    if (earns(region, wait.piece))
+      earn(*region.supply.family, region.home(), 0, tables_.host.now() - wait.since);
+    return true;
+  });
+  spend();
+}
+
+void Buyer::note_place(Family& family, Family::Place place, uint64_t task) {
+  if (family.places.size() == kRememberedTasks) family.places.clear();
+  place.readings = family.readings_of(place.column);
+  family.last = place;
+  if (place.column != kNoColumn) {
+    std::erase_if(family.habits, [&](Family::Habit habit) { return habit.column == place.column; });
+    if (family.habits.size() == kMaxHabits) family.habits.erase(family.habits.begin());
+    family.habits.push_back({place.column, place.readings, family.all_readings});
+  }
+  const auto [found, is_new] = family.places.try_emplace(task, place);
+  const Family::Place before = found->second;
+  const bool is_later_part = place.is_part && place.column > before.column &&
+                             place.serial - before.serial <= place.column - before.column;
+  // A task that reads one whole column after another also waits in the same row each time.
+  const bool has_read_column =
+      family.is_crossed && family.readings_of(before.column) - before.readings >= kReadingsOfAColumn;
+  const bool is_same_row = (before.serial == place.serial && !has_read_column) || place.is_part;
+  if (before.serial != place.serial && !is_later_part && !std::exchange(family.is_crossed, true))
+    ++family.changes;
+  family.is_read_in_rows =
+      family.is_read_in_rows || (is_same_row && before.column != kNoColumn && place.column != kNoColumn &&
+                                 before.column != place.column);
+  // On its way to a column, a task waits for the region's root.
+  if (place.column == kNoColumn) {
+    family.last.column = before.column;
+    family.last.readings = before.readings;
+  }
+  found->second = family.last;
+}
+
+int64_t Buyer::most_credit_bytes() const {
+  const size_t fixed_bytes = tables_.options.packet_bytes;
+  const size_t most_bytes = fixed_bytes != 0
+                                ? 4 * fixed_bytes
+                                : std::min(kMostCreditBytes, tables_.heap.limit_bytes() / kLimitPerCredit);
+  return static_cast<int64_t>(most_bytes);
+}
+
+void Buyer::earn(Family& family, PeerId source, uint64_t waits, Duration waited) {
+  const net::LinkEstimate link =
+      source == kSelf ? net::LinkEstimate{} : tables_.host.estimate(tables_.links.peer(source));
+  const uint64_t read_bytes = family.worth_bytes();
+  family.credit_bytes =
+      policy::credit_bytes({.credit_bytes = family.credit_bytes,
+                            .waits = waits,
+                            .waited = waited,
+                            .decoded_bytes = read_bytes - std::exchange(family.earning_bytes, read_bytes),
+                            .round_trip = link.round_trip,
+                            .link_bytes_per_second = link.bytes_per_second,
+                            .most_bytes = most_credit_bytes()});
+}
+
+// The piece itself, whatever the credit, and as much as that buys of what lies below it.
+void Buyer::ask_for(Region& region, uint32_t piece, uint32_t span) {
+  const Family& family = *region.supply.family;
+  const int64_t credit_bytes =
+      std::max(family.credit_bytes, static_cast<int64_t>(kFreePieces * tables_.regions.sizes().piece_bytes));
+  if (region.state() == Region::State::Named) {
+    const auto likely_bytes = static_cast<int64_t>(std::max(family.mean_bytes, region.label.estimate_bytes));
+    open(region, {piece, span, static_cast<uint64_t>(credit_bytes), family.takes_rows(), true},
+         family.is_read_in_columns() && region.label.column == kNoColumn
+             ? 0
+             : std::min(credit_bytes, likely_bytes));
+  }
+  if (!region.is_known() || region.supply.is_asked[region.index_of(piece)]) return;
+  ask(region, region.below(piece, span, credit_bytes, false), true);
+}
+
+void Buyer::buy_column(Family& family, uint32_t column) {
+  visit_siblings(family, [&](Region& region) {
+    buy_columns(region, {&column, column == kNoColumn ? 0U : 1U});
+    return family.credit_bytes > 0;
+  });
+}
+
+void Buyer::buy_habits(Family& family) {
+  const std::span fresh(std::ranges::upper_bound(family.members, family.habit_serial, {}, serial_of),
+                        family.members.end());
+  if (fresh.empty()) return;
+  family.habit_serial = serial_of(fresh.back());
+  if (!family.is_crossed) return;
+  for (Family::Habit& habit : family.habits) {
+    if (const uint32_t readings = family.readings_of(habit.column); readings != habit.readings)
+      habit = {habit.column, readings, family.all_readings};
+  }
+  // It has been passed over, while a good part of the others have been read.
+  std::erase_if(family.habits, [&, others = 1 + family.habits.size() / 4](const Family::Habit& habit) {
+    return habit.bought > 0 && family.all_readings - habit.family_readings >
+                                   others * std::max<uint64_t>(habit.bought, kReadingsOfAColumn);
+  });
+  std::vector<uint32_t> columns;
+  for (Family::Habit& habit : family.habits) {
+    columns.push_back(habit.column);
+    habit.bought += std::ranges::count_if(fresh, [&](const Region* region) {
+      return region->label.column == kNoColumn || region->label.column == habit.column;
+    });
+  }
+  for (Region* region : fresh) buy_columns(*region, columns);
+}
+
+void Buyer::buy_columns(Region& region, std::span<const uint32_t> columns) {
+  const Family& family = *region.supply.family;
+  if (region.is_cut_off || family.credit_bytes <= 0) return;
+  if (region.label.column != kNoColumn) {
+    if (std::ranges::count(columns, region.label.column) > 0) buy_rest(region);
+  } else if (region.state() == Region::State::Named) {
+    const uint64_t column_bytes = std::max(family.column_bytes, tables_.regions.sizes().piece_bytes);
+    open(region,
+         {.budget_bytes = kLargestPerMeanColumn * column_bytes, .columns = {columns.begin(), columns.end()}},
+         static_cast<int64_t>((1 + columns.size()) * column_bytes));
+  } else if (region.is_known()) {
+    for (const uint32_t column : columns) ask_for_column(region, column);
+  } else {
+    region.supply.columns.insert(region.supply.columns.end(), columns.begin(), columns.end());
+  }
+}
+
+void Buyer::sort_leads() {
+  for (const Lead& lead : tables_.regions.take_leads()) {
+    const Region* region = tables_.regions.find(lead.address);
+    if (region == nullptr || region->is_own() || piece::is_exit(lead.piece)) continue;
+    std::vector<Lead>& leads = region->supply.family->leads;
+    if (leads.size() == Lead::kMostKept) leads.erase(leads.begin(), leads.begin() + Lead::kMostKept / 2);
+    leads.push_back(lead);
+  }
+}
+
+void Buyer::buy_leads(Family& family) {
+  std::vector<Lead> later;
+  for (; family.credit_bytes > 0 && !family.leads.empty(); family.leads.pop_back()) {
+    if (!buy(family.leads.back())) later.push_back(family.leads.back());
+  }
+  family.leads.insert(family.leads.end(), later.rbegin(), later.rend());
+}
+
+bool Buyer::buy(const Lead& lead) {
+  Region* region = tables_.regions.find(lead.address);
+  if (region == nullptr) return true;
+  const Family& family = *region->supply.family;
+  const auto credit_bytes = static_cast<uint64_t>(family.credit_bytes);
+  if (lead.piece == piece::kRoot) {
+    family.is_read_in_columns() && region->label.column == kNoColumn ? buy_columns(*region, {})
+                                                                     : static_cast<void>(buy_rest(*region));
+  } else if (region->state() == Region::State::Named) {
+    open(*region, {lead.piece, lead.span, credit_bytes},
+         static_cast<int64_t>(std::min(credit_bytes, lead.span * tables_.regions.sizes().piece_bytes)));
+  } else if (!region->is_known()) {
+    return false;
+  } else if (lead.piece < region->manifest().pieces) {
+    ask_for_commons(*region);
+    ask(*region, region->below(lead.piece, lead.span, credit_bytes, false), false);
+  }
+  return true;
+}
+
+void Buyer::ask_for_commons(Region& region) {
+  const uint32_t commons = region.manifest().commons;
+  if (commons > 0 && region.bytes_of(commons - 1) == nullptr && !region.supply.is_asked[commons - 1])
+    ask(region, region.below(commons - 1, commons, region.supply.family->credit_bytes, false), false);
+}
+
+void Buyer::ask_for_column(Region& region, uint32_t column) {
+  const std::vector<PieceRange>& columns = region.manifest().columns;
+  const int64_t credit_bytes = region.supply.family->credit_bytes;
+  if (column >= columns.size() || columns[column].size() == 0 || credit_bytes <= 0) return;
+  ask_for_commons(region);
+  ask(region, region.below(columns[column].end - 1, columns[column].size(), credit_bytes, false), false);
+}
+
+void Buyer::buy_whole(Family& family) {
+  if (family.credit_bytes <= 0) return;
+  // Nothing that it would look at has changed.
+  const std::pair state(family.changes.load(), family.last.serial);
+  if (family.sated_at == state) return;
+  bool goes_on = true;
+  visit_siblings(family,
+                 [&](Region& region) { return goes_on = buy_rest(region) && family.credit_bytes > 0; });
+  if (goes_on) family.sated_at = state;
+  if (family.members.size() < family.prune_at) return;
+  std::erase_if(family.members, is_bought);
+  family.prune_at = family.members.size() + family.members.size() / 4;
+}
+
+bool Buyer::buy_rest(Region& region) {
+  const Family& family = *region.supply.family;
+  if (region.state() == Region::State::Named) {
+    const uint64_t likely_bytes = family.mean_bytes > 0 ? family.mean_bytes : region.label.estimate_bytes;
+    if (family.credit_bytes <
+        std::min(static_cast<int64_t>(likely_bytes) / kBytesPerCreditByte, most_credit_bytes() / 2))
+      return false;
+    const int64_t cost_bytes = std::min(family.credit_bytes, static_cast<int64_t>(likely_bytes));
+    open(region,
+         {.budget_bytes = 2 * static_cast<uint64_t>(cost_bytes), .takes_columns = family.takes_rows()},
+         cost_bytes);
+  }
+  if (!region.is_known()) return true;
+  const Manifest& manifest = region.manifest();
+  while (region.supply.bought < manifest.pieces && family.credit_bytes > 0) {
+    const uint32_t end = manifest.pieces - region.supply.bought;
+    const auto size = static_cast<uint32_t>(
+        std::min<uint64_t>(end, 1 + static_cast<uint64_t>(family.credit_bytes) / region.mean_piece_bytes()));
+    ask(region, {end - size, end}, false);
+    region.supply.bought += size;
+  }
+  return region.supply.bought == manifest.pieces;
+}
+
+bool Buyer::can_spend() const {
+  const size_t lot_bytes = tables_.regions.sizes().message_bytes;
+  return !buying_.empty() &&
+         (heard_ != tables_.regions.heard() || std::ranges::any_of(buying_, [&](const Family* family) {
+            return family->worth_bytes() - family->earning_bytes >= lot_bytes;
+          }));
+}
+
+void Buyer::spend() {
+  heard_ = tables_.regions.heard();
+  sort_leads();
+  for (Family* family : buying_) {
+    earn(*family, kSelf, 0, {});
+    buy_leads(*family);
+    family->is_read_in_columns() ? buy_habits(*family) : buy_whole(*family);
+  }
+  post_.flush();
+}
+
+void Buyer::expect(Region& region, int64_t answers) {
+  Supply& supply = region.supply;
+  if (answers > 0 && supply.awaited == 0) {
+    tables_.links.watch(supply.source);
+    supply.heard_at = tables_.host.now();
+    if (supply.source != region.home()) relayed_.push_back(region.label.address);
+  }
+  supply.awaited += answers;
+  if (answers < 0 && supply.awaited == 0) tables_.links.unwatch(supply.source);
+}
+
+void Buyer::open(Region& region, Opening opening, int64_t cost_bytes) {
+  region.set_state(Region::State::Busy);
+  opening.is_direct = region.supply.is_direct;
+  region.supply.family->credit_bytes -= region.supply.charged_bytes = cost_bytes;
+  expect(region, 1);
+  opening.write(post_.add(region.supply.source, RegionStep::Open, region.label.address));
+}
+
+void Buyer::ask(Region& region, PieceRange range, bool is_awaited) {
+  Supply& supply = region.supply;
+  const auto is_lacking = [&](uint32_t index) {
+    return !supply.is_asked[index] && region.bytes_of(index) == nullptr;
+  };
+  for (uint32_t end = range.end; end > range.first;) {
+    uint32_t first = end;
+    for (; first > range.first && is_lacking(first - 1); --first) supply.is_asked[first - 1] = true;
+    if (first == end) {
+      --end;
+      continue;
+    }
+    ByteWriter& out = post_.add(supply.source, RegionStep::Ask, region.label.address);
+    write_range(out, {first, end});
+    out.byte(std::exchange(is_awaited, false) ? 1 : 0);
+    expect(region, end - first);
+    supply.family->credit_bytes -= static_cast<int64_t>((end - first) * region.mean_piece_bytes());
+    end = first;
+  }
+}
+
+void Buyer::on_manifest(ByteReader& in, PeerId from, Address address) {
+  const uint64_t pieces = in.varint();
+  const uint64_t exits = in.varint();
+  Manifest manifest{static_cast<uint32_t>(pieces),
+                    static_cast<uint32_t>(exits),
+                    in.varint(),
+                    in.varint(),
+                    in.varint(),
+                    in.varint() != 0,
+                    static_cast<uint32_t>(in.varint())};
+  // Its table takes two words for each piece.
+  if (pieces <= manifest.commons || pieces >= piece::kFirstExit || exits > piece::kMaxExits ||
+      manifest.bytes >> 40 != 0 || manifest.bytes / sizeof(piece::Prefix) < pieces)
+    throw Error("malformed region: a bad manifest");
+  std::vector<std::pair<Region::Label, bool>> bases(in.count());
+  for (auto& base : bases) base = {read_label(in, tables_.links.read_address(in, from)), in.byte() != 0};
+  manifest.columns.resize(in.count());
+  for (PieceRange& column : manifest.columns) column = read_range(in, manifest.pieces);
+  std::vector<PieceRange> promised(in.count());
+  for (PieceRange& range : promised) range = read_range(in, manifest.pieces);
+
+  Region* region = tables_.regions.find(address);
+  if (region == nullptr || region->state() != Region::State::Busy || region->supply.source != from) return;
+  if (pieces * 2 * sizeof(Value) > tables_.heap.limit_bytes()) return tables_.regions.cut_off(*region);
+  const Region* holder = tables_.regions.holder_of(*region);
+  for (const auto& [label, is_rest] : bases) {
+    Region& base = tables_.regions.hear_of(label);
+    if (is_rest && !base.is_rest.exchange(true)) base.note_root_reference();
+    // A newer region of its own home takes over, which lets the older go. Any other may keep it only through
+    // this node.
+    const bool takes_over = holder == region && base.home() == region->home() &&
+                            Card::is(follow(base.card.pointer(Card::kKeeper)));
+    if (holder != nullptr && !base.is_own() && (takes_over || !tables_.regions.is_held(base)))
+      base.card.pointer(Card::kKeeper) = holder->card;
+    if (base.home() == region->home() && base.state() == Region::State::Named && !base.is_cut_off)
+      base.supply.source = from;
+    manifest.bases.push_back(&base);
+  }
+  const Value outlets = tables_.heap.allocate(Header::make(Kind::Array, bases.size()));
+  std::ranges::transform(manifest.bases, outlets.pointers().begin(), &Region::card);
+  tables_.heap.write(region->card.pointer(Card::kOutlets), outlets);
+  region->publish(std::move(manifest), {});
+
+  Supply& supply = region->supply;
+  Family& family = *supply.family;
+  const uint64_t bytes = region->manifest().bytes;
+  family.mean_bytes = family.mean_bytes == 0 ? bytes : (family.mean_bytes + bytes) / 2;
+  family.has_columns = !region->manifest().columns.empty() || region->label.column != kNoColumn;
+  family.column_bytes = family.mean_bytes / std::max<size_t>(region->manifest().columns.size(), 1);
+  family.credit_bytes += std::exchange(supply.charged_bytes, 0);
+  supply.is_asked.resize(pieces);
+  for (const auto [first, end] : promised)
+    std::fill(supply.is_asked.begin() + first, supply.is_asked.begin() + end, true);
+  const int64_t coming = std::ranges::count(supply.is_asked, true);
+  family.credit_bytes -= coming * static_cast<int64_t>(region->mean_piece_bytes());
+  std::cmp_equal(coming, pieces) ? static_cast<void>(supply.bought = pieces)
+                                 : static_cast<void>(++family.changes);
+  expect(*region, coming);
+  expect(*region, -1);
+  for (const uint32_t column : std::exchange(supply.columns, {})) ask_for_column(*region, column);
+}
+
+void Buyer::on_pieces(ByteReader& in, PeerId from, Address address) {
+  const auto first = static_cast<uint32_t>(in.varint());
+  const uint64_t total_bytes = in.varint();
+  const uint64_t offset_bytes = in.varint();
+  const std::string_view bytes = in.sized();
+  Region* region = tables_.regions.find(address);
+  if (region == nullptr || !region->is_known() || region->supply.source != from) return;
+  if (total_bytes > tables_.heap.limit_bytes()) return tables_.regions.cut_off(*region);
+  region->supply.heard_at = tables_.host.now();
+  const PieceRange range = region->add(first, total_bytes, offset_bytes, bytes);
+  int64_t answers = 0;
+  for (uint32_t index = range.first; index < range.end; ++index) {
+    answers += region->supply.is_asked[index] ? 1 : 0;
+    region->supply.is_asked[index] = false;
+  }
+  expect(*region, -answers);
+}
+
+// What was on its way is asked for again by whoever still wants it.
+void Buyer::change_source(Region& region, PeerId source) {
+  Supply& supply = region.supply;
+  expect(region, -static_cast<int64_t>(supply.awaited));
+  supply.source = source;
+  supply.is_asked.assign(supply.is_asked.size(), false);
+  supply.bought = 0;
+  ++supply.family->changes;
+  supply.family->credit_bytes += std::exchange(supply.charged_bytes, 0);
+  if (!region.is_known()) region.set_state(Region::State::Named);
+}
+
+void Buyer::turn_to_home(Region& region) {
+  region.supply.is_direct = true;
+  change_source(region, region.home());
+}
+
+void Buyer::on_redirect(ByteReader& in, PeerId from, Address address) {
+  const PeerId relay = tables_.links.read_peer(in, from);
+  Region* region = tables_.regions.find(address);
+  if (region == nullptr || region->state() != Region::State::Busy || region->supply.source != from) return;
+  const bool will_do =
+      relay != kSelf && !tables_.links.is_suspected(relay) && ++region->supply.redirects <= kMaxRedirects;
+  will_do ? change_source(*region, relay) : turn_to_home(*region);
+}
+
+void Buyer::on_missing(PeerId from, Address address) {
+  Region* region = tables_.regions.find(address);
+  if (region == nullptr || region->supply.source != from) return;
+  from == region->home() ? tables_.regions.cut_off(*region) : turn_to_home(*region);
+}
+
+void Buyer::on_peer_lost(PeerId peer) {
+  tables_.regions.for_each([&](Region& region) {
+    if (region.home() == peer) tables_.regions.cut_off(region);
+    if (!region.is_cut_off && region.supply.source == peer) turn_to_home(region);
+  });
+}
+
+Time Buyer::check_relays(Time now) {
+  Time next = kNever;
+  std::erase_if(relayed_, [&](Address address) {
+    Region* region = tables_.regions.find(address);
+    if (region == nullptr || region->supply.awaited == 0 || region->supply.source == region->home())
+      return true;
+    const Time overdue_at = region->supply.heard_at + kPatienceWithRelay;
+    now >= overdue_at ? turn_to_home(*region) : static_cast<void>(next = std::min(next, overdue_at));
+    return now >= overdue_at;
+  });
+  checked_relays_ = relayed_.size();
+  return next;
+}
+
+}  // namespace lazuli::graph

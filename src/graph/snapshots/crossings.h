@@ -1,0 +1,187 @@
+// The references that cross between the parts of a snapshot: writing them down, and joining them up again on
+// whichever nodes the parts have gone to. Not thread-safe.
+//
+// A part *exports* all that other nodes held there or had lent to it, and *imports* what its placeholders
+// stood for. An import is restored as a stand-in, which blocks whoever enters it:
+//
+//                .-- the export is on this node -----------------------------> a link to it
+//     stand-in --+-- its host answers with an address, and holds that -------> a placeholder
+//                '-- its message was in flight, or its node had no part -----> its recipe, or else its route
+//
+// Each import keeps the ways of its route that start from this node. No address outlives a run, but that of a
+// tree (see Note [Tree recipes]), which must be one on all nodes before any task runs. It keeps its slot, at
+// the new root, which gives out none that an earlier root has.
+//
+// Note [Loans that were lent on]
+// A lender's import may lead to its borrower's own import of the same thunk. If that was on its way back at
+// the cut, they form a cycle. So one loan leads to another only in one order of the nodes, which begins with
+// the thunk's origin. Any other lender takes its recipe.
+//
+// Note [Guards]
+// Any part but the root's may lack a value, since its lender runs a loan again if that fails. A plain link
+// from the root's part would pass the failure on to `main` instead. So the root fetches the unfinished work
+// of a part on its own node through a *guard*: a placeholder that has the route, and whose source is this
+// node.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <tuple>
+
+#include "base/bytes.h"
+#include "graph/names/address.h"
+#include "graph/snapshots/crossings_format.h"
+#include "heap/heap.h"
+#include "net/peer.h"
+
+namespace lazuli::graph {
+
+class Demands;
+struct Tables;
+
+// What both directions need of a GlobalHeap.
+struct Innards {
+  Tables& tables;
+  Demands& demands;
+  absl::flat_hash_map<uint32_t, heap::Handle>& constants;  // By the number of their code.
+  std::function<Value(uint32_t)> constant;
+};
+
+// It changes nothing.
+class CrossingsWriter {
+ public:
+  // Makes a value a root of the part, and numbers it.
+  using Keep = std::function<uint64_t(Value)>;
+
+  // Keeps the exports.
+  CrossingsWriter(Innards heap, Keep keep);
+
+  // A value that means the same as a Remote, or else that Remote.
+  [[nodiscard]] Value replace(Value remote) const;
+  // For each Remote that remains, in the order of their stand-ins. Throws Error if it is no placeholder.
+  void add_import(Value remote);
+
+  std::string finish();
+
+ private:
+  void add_trees();
+  void add_export(ExportName name, Value value);
+  void add_import(ImportRole role, Value route, PeerId exporter, ExportName name);
+  void write_name(ByteWriter& out, ExportName name);
+  void write_peer(ByteWriter& out, PeerId peer);
+  // Gives its number, which is 0 if it is empty.
+  uint64_t add_route(Value route);
+  uint64_t add_link(Value link);
+
+  Innards heap_;
+  Keep keep_;
+  ByteWriter constants_;
+  ByteWriter trees_;
+  ByteWriter exports_;
+  ByteWriter links_;
+  ByteWriter imports_;
+  absl::flat_hash_map<uint64_t, uint64_t> link_numbers_;
+  uint64_t link_count_ = 0;
+  std::vector<PeerId> peers_{kSelf};
+  absl::flat_hash_map<PeerId, uint64_t> peer_numbers_{{kSelf, 0}};
+  std::set<PeerId> readers_;
+};
+
+class CrossingsJoiner {
+ public:
+  using Send = std::function<void(const net::Peer& to, std::string bytes)>;
+
+  // `hosts` gives the node that restores each writer's part.
+  CrossingsJoiner(Innards heap, std::map<net::Peer, net::Peer> hosts, Send send);
+  CrossingsJoiner(const CrossingsJoiner&) = delete;
+  CrossingsJoiner& operator=(const CrossingsJoiner&) = delete;
+  ~CrossingsJoiner();
+
+  // For each part, the root's first, with no collection until after join_here(). Throws Error on malformed
+  // bytes.
+  void add_part(std::string_view bytes, std::span<const Value> values, std::span<const Value> stand_ins);
+  void join_here();
+  // Once every host has done so.
+  void join_others();
+
+  // Throws Error on malformed bytes.
+  void on_message(const net::Peer& from, std::string_view bytes);
+  void on_peer_lost(const net::Peer& peer);
+  // No stand-in is left, and no node will ask for an export.
+  [[nodiscard]] bool is_done() const { return has_asked_ && neighbours_.empty(); }
+  // Some time after that, since a node may name an export of one that it has never heard from.
+  void drop_exports() {
+    exports_ = {};
+    trees_.clear();
+  }
+
+ private:
+  // The exporter, and then an ExportName.
+  using Name = std::tuple<net::Peer, net::Peer, uint64_t, uint64_t>;
+
+  // What an export is. An import takes those up to some sort.
+  enum class Sort : uint8_t { kOwn, kLentOn, kImport };
+
+  struct Export {
+    heap::Handle value;
+    Sort sort = Sort::kOwn;
+  };
+
+  struct Import {
+    heap::Handle stand_in;  // Empty once it has been joined.
+    heap::Handle route;
+    uint8_t role = 0;
+    Name name;
+    Sort takes = Sort::kImport;
+  };
+
+  struct Tree {
+    heap::Handle value;
+    heap::Handle recipe;
+    Address address;
+    std::set<net::Peer> readers;
+  };
+
+  // A host that this one imports from or exports to. It is watched until both have had their answers.
+  struct Neighbour {
+    std::vector<size_t> imports;
+    size_t unanswered = 0;
+    bool has_asked = false;
+  };
+
+  void read_trees(ByteReader in, std::span<const net::Peer> peers, std::span<const Value> values);
+  void join_trees();
+  std::vector<Value> read_links(ByteReader in, std::span<const Value> values);
+  void note_loan(Import& import, const net::Peer& lender);
+  Neighbour& meet(const net::Peer& host);
+  void part_from(const net::Peer& host, bool is_lost);
+  [[nodiscard]] std::optional<Value> find_export(const Name& name, Sort takes) const;
+  [[nodiscard]] std::optional<Value> lent_thunk(const Import& import) const;
+  [[nodiscard]] bool is_lent_selector(const Import& import) const;
+  Value guard(Value value, Value route);
+  // The reader holds it.
+  Address offer(Value value, PeerId reader);
+  void answer(const net::Peer& asker, ByteReader& in);
+  void on_answer(const net::Peer& host, ByteReader& in);
+  // Without a value, it falls back on its route.
+  void settle(Import& import, std::optional<Value> value);
+
+  Innards heap_;
+  std::map<net::Peer, net::Peer> hosts_;
+  Send send_;
+  absl::flat_hash_map<Name, Export> exports_;
+  std::vector<Import> imports_;
+  std::vector<Tree> trees_;  // They are kept until the root has said whether it needs them.
+  size_t parts_ = 0;
+  size_t root_imports_ = 0;  // The first so many are of the root's part.
+  std::map<net::Peer, Neighbour> neighbours_;
+  bool has_asked_ = false;
+};
+
+}  // namespace lazuli::graph
