@@ -17,13 +17,14 @@
 #include "graph/hints/placement/placement.h"
 #include "graph/hints/reading/own_results.h"
 #include "graph/names/compression.h"
+#include "graph/names/tables.h"
 #include "graph/protocol/cycles.h"
 #include "graph/protocol/demands.h"
 #include "graph/protocol/deposits.h"
 #include "graph/protocol/fetcher.h"
 #include "graph/protocol/regions/exchange.h"
+#include "graph/repair/severances.h"
 #include "graph/snapshots/crossings.h"
-#include "graph/tables.h"
 #include "machine/spill/baler.h"
 
 namespace lazuli::graph {
@@ -58,20 +59,26 @@ struct GlobalHeap::Parts {
   bool renew_lapsed_waits();
 
   Tables tables;
-  Packer packer{tables};
-  Unpacker unpacker{tables};
-  OwnResults own_results{tables};
-  RegionExchange exchange{tables};
-  Fetcher fetcher{tables, unpacker, exchange.buyer()};
-  Demands demands{tables, packer, fetcher};
+  Severances severances{tables};
+  Reruns reruns;
+  DroppedInputs dropped_inputs;
+  Guesses guesses{tables.heap};
+  Copying copying{tables};
+  Regions regions{tables};
+  Packer packer{tables, regions, copying};
+  Unpacker unpacker{tables, regions, copying, dropped_inputs};
+  OwnResults own_results{tables, regions, copying.trees};
+  RegionExchange exchange{tables, regions};
+  Fetcher fetcher{tables, reruns, unpacker, exchange.buyer()};
+  Demands demands{tables, regions, copying, guesses, packer, fetcher};
   Cycles cycles{tables, fetcher, demands};
-  Overruns overruns{tables};
+  Overruns overruns{tables, copying.costs, copying.sampler, copying.thunks};
   SharedTables memo_tables{tables.options, tables.host, tables.counters, tables.machine.memo()};
-  EntryClaims memo_claims{tables, memo_tables, overruns};
-  Census census{tables};
-  Collection collection{tables, census};
+  EntryClaims memo_claims{tables, copying.costs, memo_tables, overruns};
+  Census census{tables, regions, copying};
+  Collection collection{tables, regions, copying.thunks, reruns, dropped_inputs, census};
   Deposits deposits{tables, fetcher};
-  Placement placement{tables};
+  Placement placement{tables, regions};
   Hands hands{tables};
   absl::flat_hash_map<uint32_t, heap::Handle> constants;
   Time forget_at{};
@@ -80,16 +87,16 @@ struct GlobalHeap::Parts {
 
 void GlobalHeap::Parts::meet(PeerId peer) {
   tables.links.hear(peer);
-  tables.severances.on_contact(peer);
-  tables.sampler.start();
-  tables.costs.set_round_trip(tables.host.estimate(tables.links.peer(peer)).round_trip);
+  severances.on_contact(peer);
+  copying.sampler.start();
+  copying.costs.set_round_trip(tables.host.estimate(tables.links.peer(peer)).round_trip);
 }
 
 void GlobalHeap::Parts::read_message(PeerId from, std::string_view bytes) {
   ByteReader in(bytes);
   check_version(in);
   tables.links.hear(from);
-  tables.severances.on_contact(from);
+  severances.on_contact(from);
   if (!std::exchange(has_heard, true)) meet(from);
   std::string buffer;
   if (in.rest().starts_with(static_cast<char>(Item::Compressed)))
@@ -99,7 +106,7 @@ void GlobalHeap::Parts::read_message(PeerId from, std::string_view bytes) {
 
 bool GlobalHeap::Parts::read_letter(const net::Peer& from, std::string_view letter) {
   const auto sort = static_cast<Letter>(letter[0]);
-  if (sort == Letter::kFindings) tables.findings.exchange().on_letter(from, letter.substr(1));
+  if (sort == Letter::kFindings) copying.findings.exchange().on_letter(from, letter.substr(1));
   if (sort == Letter::kMemoTable) memo_tables.on_letter(from, letter);
   return sort == Letter::kClaims && memo_claims.on_letter(from, letter);
 }
@@ -135,7 +142,7 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
       collection.note_release();
       return tables.holds.release(from, tables.links.read_address(in, from));
     case Item::Tree:
-      return tables.trees.on_item(in, from);
+      return copying.trees.on_item(in, from);
     case Item::Deposit:
       return deposits.on_item(in, from);
     case Item::Region:
@@ -147,9 +154,9 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
     case Item::PieceTaken:
       return tables.links.on_piece_taken(from);
     case Item::Severed:
-      return tables.severances.on_notice(in, from);
+      return severances.on_notice(in, from);
     case Item::SeveranceNoted:
-      return tables.severances.on_answer(in, from);
+      return severances.on_answer(in, from);
     case Item::Compressed:
       break;
     case Item::Census:
@@ -207,7 +214,7 @@ std::string GlobalHeap::lend(std::span<const Value> thunks, const net::Peer& bor
   const PeerId to = tables.links.id_of(borrower);
   parts_->meet(to);
   tables.links.flush(to);
-  tables.findings.exchange().hurry();
+  parts_->copying.findings.exchange().hurry();
   parts_->own_results.cut_finished();
   ByteWriter out;
   out.byte(kWireVersion);
@@ -243,7 +250,7 @@ std::vector<Value> GlobalHeap::borrow(const net::Peer& lender, std::string_view 
   for (const Value thunk : sparks) {
     thunks.push_back(follow(thunk));
     const Header header = thunks.back().is_evaluated() ? Header{} : thunks.back().header();
-    if (header.is_thunk()) parts_->tables.note_spark(header);
+    if (header.is_thunk()) parts_->copying.note_spark(header);
     if (const Id request = in.varint(); request != 0) parts_->demands.add_spark(from, request, thunk);
   }
   return thunks;
@@ -272,7 +279,7 @@ bool GlobalHeap::is_input(Value remote, Header spark) {
   return record->role != Placeholder::Role::Spark || record->code != parts_->tables.code.of(spark).number;
 }
 
-void GlobalHeap::on_sparked(Header header) { parts_->tables.note_spark(header); }
+void GlobalHeap::on_sparked(Header header) { parts_->copying.note_spark(header); }
 
 void GlobalHeap::on_listed(Value spark, Header header) {
   parts_->own_results.watch(spark, parts_->tables.code.of(header).number);
@@ -289,7 +296,7 @@ void GlobalHeap::supply(Value remote, Value value) {
 }
 
 void GlobalHeap::look_at(Value remote) {
-  if (Reference::is(remote)) return static_cast<void>(parts_->tables.regions.open(remote));
+  if (Reference::is(remote)) return static_cast<void>(parts_->regions.open(remote));
   if (Tripwire::is(remote)) return parts_->tables.machine.resolve(remote, Tripwire::value(remote));
   parts_->fetcher.look_at(parts_->tables.placeholders.of(remote));
 }
@@ -317,12 +324,12 @@ void GlobalHeap::on_message(const net::Peer& from, std::string_view bytes) {
 }
 
 bool GlobalHeap::has_entries() const {
-  return parts_->tables.findings.exchange().is_used() || parts_->memo_tables.is_used();
+  return parts_->copying.findings.exchange().is_used() || parts_->memo_tables.is_used();
 }
 
 Time GlobalHeap::push_entries(Time now) {
   const std::scoped_lock lock(parts_->tables.outside_pause);
-  return std::min(parts_->tables.findings.exchange().push(now), parts_->memo_tables.push(now));
+  return std::min(parts_->copying.findings.exchange().push(now), parts_->memo_tables.push(now));
 }
 
 bool GlobalHeap::is_bulk(std::string_view bytes) {
@@ -347,15 +354,15 @@ void GlobalHeap::on_peer_lost(const net::Peer& peer) {
   if (id == kSelf) return;
   tables.links.suspect(id);
   tables.holds.release_all(id);
-  tables.severances.on_peer_lost(id);
+  parts_->severances.on_peer_lost(id);
   parts_->demands.on_peer_lost(id);
   parts_->exchange.on_peer_lost(id);
   parts_->fetcher.on_peer_lost(id);
   tables.copies.on_peer_lost(id);
-  tables.findings.exchange().on_peer_lost(peer);
+  parts_->copying.findings.exchange().on_peer_lost(peer);
   parts_->memo_tables.on_peer_lost(peer);
   parts_->memo_claims.on_peer_lost(peer);
-  tables.trees.on_peer_lost(id);
+  parts_->copying.trees.on_peer_lost(id);
   parts_->deposits.on_peer_lost(id);
   parts_->census.on_peer_lost(id);
   parts_->collection.hurry();
@@ -376,8 +383,8 @@ Time GlobalHeap::step(Time now) {
   parts.overruns.step();
   next = std::min(next, parts.memo_claims.step(now));
   parts.memo_tables.drop_unheld();
-  parts.tables.trees.step();
-  next = std::min(next, parts.tables.findings.step(now));
+  parts.copying.trees.step();
+  next = std::min(next, parts.copying.findings.step(now));
   next = std::min(next, parts.cycles.step(now));
   if (parts.renew_lapsed_waits()) next = now;
   const uint64_t collections = parts.tables.heap.statistics().major_collections;
@@ -392,9 +399,9 @@ Time GlobalHeap::step(Time now) {
 bool GlobalHeap::is_streaming() const { return parts_->exchange.is_streaming(); }
 
 void GlobalHeap::on_idle() {
-  if (has_seals() || !parts_->tables.regions.has_likely()) return;
+  if (has_seals() || !parts_->regions.has_likely()) return;
   const heap::Heap::Access access(parts_->tables.heap);
-  parts_->tables.regions.foresee_more();
+  parts_->regions.foresee_more();
 }
 
 bool GlobalHeap::has_seals() const { return parts_->exchange.seals().has_waiting(); }
@@ -411,7 +418,7 @@ void GlobalHeap::set_nodes_per_core(int64_t count) { parts_->collection.set_node
 
 void GlobalHeap::set_nodes(size_t count) {
   Tables& tables = parts_->tables;
-  tables.guesses.set_sharers(tables.options.self == tables.options.root ? 1 : count - 1);
+  parts_->guesses.set_sharers(tables.options.self == tables.options.root ? 1 : count - 1);
 }
 
 void GlobalHeap::set_key_owners(std::vector<net::Peer> nodes) {
@@ -421,17 +428,17 @@ void GlobalHeap::set_key_owners(std::vector<net::Peer> nodes) {
 void GlobalHeap::shed(bool is_overfull) {
   const absl::Cleanup fold = [&] { parts_->tables.placeholders.fold(); };
   if (is_overfull && parts_->tables.drop_unneeded) parts_->tables.drop_unneeded();
-  parts_->tables.findings.shed();
+  parts_->copying.findings.shed();
   parts_->memo_claims.shed();
-  parts_->tables.regions.drop_bytes();
-  parts_->tables.trees.shed();
+  parts_->regions.drop_bytes();
+  parts_->copying.trees.shed();
   parts_->tables.directory.drop_cache();
   parts_->tables.routes.yield_large();
   parts_->tables.directory.spend_thunks();
   if (!is_overfull && parts_->collection.task_bytes() > parts_->tables.heap.limit_bytes() / 2) return;
   absl::flat_hash_set<uint64_t> spared = parts_->tables.holds.known_in_flight();
   parts_->collection.remains().spare(spared);
-  parts_->tables.copies.evict(spared, parts_->tables.regions.evictions(spared));
+  parts_->tables.copies.evict(spared, parts_->regions.evictions(spared));
   parts_->census.on_eviction();
 }
 
@@ -451,22 +458,24 @@ bool GlobalHeap::bale(const std::function<std::optional<machine::BalingPlan>()>&
   absl::flat_hash_set<uint64_t> spared = tables.holds.known_in_flight();
   tables.copies.for_each([&](const Placeholder& /*record*/, Value copy) { spared.insert(copy.bits); });
   // A lazy array stays in any case, and would come again with the next thunk that mentions it.
-  tables.thunks.for_each([&](const ThunkCopies::Copy& copy) { spared.insert(follow(copy.value).bits); });
+  parts_->copying.thunks.for_each(
+      [&](const ThunkCopies::Copy& copy) { spared.insert(follow(copy.value).bits); });
   tables.directory.forget_values([&](Entry entry) {
     const Value value = tables.directory.value(entry);
     return value.is_evaluated() && !value.is_immediate() &&
            (has_many_names || value.kind() == Kind::Bytes || is_long(value)) &&
-           !spared.contains(value.bits) && !tables.has_recipe(value);
+           !spared.contains(value.bits) && !parts_->copying.trees.has_recipe(value);
   });
-  tables.regions.origins().forget_own();
-  tables.dropped_inputs.clear();
+  parts_->regions.origins().forget_own();
+  parts_->dropped_inputs.clear();
   // An overrun could not find its name through a bale.
   constexpr int64_t kLimitPerGrownObject = 2048;
   const auto most_objects = static_cast<int64_t>(tables.heap.limit_bytes()) / kLimitPerGrownObject;
-  const std::vector<heap::Handle> grown = GrownNames(tables, {}, most_objects).handles();
+  const std::vector<heap::Handle> grown =
+      GrownNames(tables, parts_->copying.thunks, {}, most_objects).handles();
   const std::vector<Entry> boxed = tables.directory.box_values([&](Entry entry) {
     const Value value = tables.directory.value(entry);
-    return is_long(value) && !spared.contains(value.bits) && !tables.has_recipe(value);
+    return is_long(value) && !spared.contains(value.bits) && !parts_->copying.trees.has_recipe(value);
   });
   const absl::Cleanup unbox = [&] { tables.directory.unbox_values(boxed); };
   machine::Baler baler(parts_->tables.machine);
@@ -503,7 +512,12 @@ std::string GlobalHeap::standstill(std::optional<machine::TaskId> root) {
 }
 
 Innards GlobalHeap::innards() {
-  return {parts_->tables, parts_->demands, parts_->constants,
+  return {parts_->tables,
+          parts_->severances,
+          parts_->copying,
+          parts_->regions,
+          parts_->demands,
+          parts_->constants,
           [this](uint32_t code) { return parts_->constant(parts_->tables.code.at(code)); }};
 }
 
@@ -525,16 +539,15 @@ Duration GlobalHeap::repeated_work() const { return parts_->overruns.blamed(); }
 
 const Counters& GlobalHeap::counters() const { return parts_->tables.counters; }
 
-uint64_t GlobalHeap::count_reruns() {
-  return parts_->tables.reruns.count() + parts_->overruns.count_duplicates();
-}
+uint64_t GlobalHeap::count_reruns() { return parts_->reruns.count() + parts_->overruns.count_duplicates(); }
 
 size_t GlobalHeap::table_bytes() const {
   const Tables& tables = parts_->tables;
-  const size_t bytes =
-      tables.directory.bytes() + tables.placeholders.bytes() + tables.copies.size() * sizeof(Placeholder) +
-      tables.thunks.size() * sizeof(ThunkCopies::Copy) + tables.holds.bytes() + tables.routes.bytes() +
-      tables.dropped_inputs.bytes() + tables.findings.bytes() + tables.regions.bytes();
+  const size_t bytes = tables.directory.bytes() + tables.placeholders.bytes() +
+                       tables.copies.size() * sizeof(Placeholder) +
+                       parts_->copying.thunks.size() * sizeof(ThunkCopies::Copy) + tables.holds.bytes() +
+                       tables.routes.bytes() + parts_->dropped_inputs.bytes() +
+                       parts_->copying.findings.bytes() + parts_->regions.bytes();
   // Even tables that are nearly empty take their first blocks.
   constexpr size_t kFixedBytes = size_t{1} << 20;
   return bytes - std::min(bytes, kFixedBytes);

@@ -27,9 +27,6 @@ struct Innards;
 
 class GlobalHeap {
  public:
-  // Set in every token that this class gives to Machine::watch.
-  static constexpr uint64_t kTokenBit = uint64_t{1} << 63;
-
   // It must be destroyed before the machine.
   GlobalHeap(Options options, machine::Machine& machine, Host& host);
   ~GlobalHeap();

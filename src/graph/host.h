@@ -15,6 +15,9 @@
 
 namespace lazuli::graph {
 
+// Set in every token that the global heap gives to Machine::watch.
+inline constexpr uint64_t kTokenBit = uint64_t{1} << 63;
+
 // None of these may collect, run a task, or call back into the GlobalHeap.
 class Host {
  public:

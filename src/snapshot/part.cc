@@ -57,7 +57,7 @@ wire::Summary write_part(const Run& run, const Extras& extras, Catalogue catalog
   crossings.emplace(run.global_heap.innards(), [&](Value value) { return heap.keep(value); });
   for (heap.trace(); keep_tasks(run.machine, run.scheduler, heap);) heap.trace();
   // What only recipes reach is not needed while nothing else is missing.
-  wire::Summary summary = summarise({run.global_heap.innards().tables, heap.remotes()}, heap.has_loss());
+  wire::Summary summary = summarise({run.global_heap.innards(), heap.remotes()}, heap.has_loss());
   size_t imports = 0;
   do {
     for (heap.trace(); imports < heap.remotes().size(); heap.trace()) {

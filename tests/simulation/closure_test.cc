@@ -1,8 +1,8 @@
 // A job always keeps a snapshot that lacks nothing. See Note [Doubts].
 #include <gmock/gmock.h>
 
+#include "graph/names/tables.h"
 #include "graph/protocol/demands.h"
-#include "graph/tables.h"
 #include "machine/spill/bales.h"
 #include "simulation/snapshot_site.h"
 

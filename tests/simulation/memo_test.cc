@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "graph/names/tables.h"
 #include "graph/snapshots/crossings.h"
-#include "graph/tables.h"
 #include "machine/spill/bales.h"
 #include "simulation/known_bug.h"
 #include "simulation/observer.h"

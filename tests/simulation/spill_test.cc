@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "graph/tables.h"
+#include "graph/names/tables.h"
 #include "machine/spill/bales.h"
 #include "simulation/known_bug.h"
 #include "simulation/scratch_vault.h"

@@ -14,6 +14,8 @@
 #include "base/bytes.h"
 #include "code/object.h"
 #include "code/snapshot.h"
+#include "graph/names/address.h"
+#include "graph/names/leaves.h"
 #include "machine/big.h"
 #include "table/far.h"
 
@@ -33,12 +35,6 @@ inline constexpr size_t kLeastLazyArrayLength = 256;
 
 // A reader that is sure of so many extras seems to want all that there is.
 inline constexpr size_t kEagerExtras = 16;
-
-enum class Order : uint8_t {
-  BreadthFirst,
-  DepthFirst,
-  Spine,  // Breadth-first, but only last pointers are followed.
-};
 
 inline Order read_order(ByteReader& in) {
   const auto order = static_cast<Order>(in.byte());
@@ -89,15 +85,6 @@ inline uint64_t shape_code(uint32_t shape, bool is_narrow) {
 
 using table::is_far;
 
-inline constexpr size_t kMaxLeafWords = 4;
-
-// Small objects without pointers are copied wherever they occur: that costs less than keeping their sharing.
-inline bool has_identity(Header header) {
-  if (header.kind() <= Kind::Function) return header.pointers() > 0 || header.raws() > kMaxLeafWords;
-  if (header.kind() == Kind::Bytes) return header.byte_count() > kMaxLeafWords * sizeof(uint64_t);
-  return header.kind() != Kind::Array || header.low() > 0;
-}
-
 // The digits of an Integer always go with it, since the primitives that read them cannot wait. They go
 // without an address, so that it never takes a copy of them that may be evicted.
 inline bool must_stay_along(Value object, Value parent) {
@@ -109,10 +96,6 @@ inline size_t digit_bytes(Value object, Header header) {
   if (header.unmarked() != machine::kBig) return 0;
   const Value digits = follow(object.pointer(0));
   return !digits.is_immediate() && digits.kind() == Kind::Bytes ? digits.header().byte_count() : 0;
-}
-
-inline bool is_leaf(Value value) {
-  return value.is_immediate() || (value.is_evaluated() && !has_identity(value.header()));
 }
 
 // Like follow(), and also takes the field that a selector would, if its record is there. The rest of the

@@ -63,10 +63,10 @@ void Census::doom_unreached(const heap::Collector& collector) {
   for (const Entry entry : tables_.directory.entries()) {
     if (is_unreached(tables_.directory.value(entry))) tables_.directory.set(entry, Flag::Doomed);
   }
-  tables_.regions.for_each(
+  regions_.for_each(
       [&](Region& region) { region.has_doomed_hold = !region.is_own() && is_unreached(region.card); });
-  tables_.regions.origins().sweep(collector);
-  tables_.findings.values().forget_unreached(collector);
+  regions_.origins().sweep(collector);
+  copying_.findings.values().forget_unreached(collector);
   tables_.machine.memo().forget_unreached(collector);
   has_doomed_ = true;
 }
@@ -74,7 +74,7 @@ void Census::doom_unreached(const heap::Collector& collector) {
 void Census::lift_doom() {
   if (!std::exchange(has_doomed_, false)) return;
   tables_.directory.clear_all(Flag::Doomed);
-  tables_.regions.for_each([](Region& region) { region.has_doomed_hold = false; });
+  regions_.for_each([](Region& region) { region.has_doomed_hold = false; });
 }
 
 void Census::note_held(size_t bytes) {
@@ -134,7 +134,7 @@ void Census::end(Verdict verdict) {
   }
   const bool has_unreached = claims_.has_unreached();
   claims_.reset();
-  settle_second_holds(tables_, verdict == Verdict::Garbage);
+  settle_second_holds(tables_, regions_, verdict == Verdict::Garbage);
   const size_t dropped = tables_.holds.end_doubts(verdict == Verdict::Garbage);
   spdlog::debug("a census ends after {} waves, with verdict {} and {} holds dropped", ended.last_wave,
                 static_cast<int>(verdict), dropped);
@@ -219,7 +219,7 @@ void Census::take_wave(Wave wave) {
     wave.findings = kChange;
   open_->wave = wave;
   open_->is_strict = wave.is_strict;
-  if (!wave.is_strict) settle_second_holds(tables_, false);
+  if (!wave.is_strict) settle_second_holds(tables_, regions_, false);
   if (!wave.is_strict && !has_dropped_) lift_doom();
 }
 

@@ -35,14 +35,17 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "graph/codec/regions/regions.h"
 #include "graph/collection/claims.h"
-#include "graph/tables.h"
+#include "graph/hints/copies/copying.h"
+#include "graph/names/tables.h"
 
 namespace lazuli::graph {
 
 class Census {
  public:
-  explicit Census(Tables& tables) : tables_(tables) {}
+  Census(Tables& tables, Regions& regions, Copying& copying)
+      : tables_(tables), regions_(regions), copying_(copying) {}
 
   // Does nothing if this node is in a census already.
   void begin();
@@ -118,7 +121,9 @@ class Census {
   void answer_wave();
 
   Tables& tables_;
-  Claims claims_{tables_};
+  Regions& regions_;
+  Copying& copying_;
+  Claims claims_{tables_, copying_.thunks};
   std::optional<Open> open_;
   absl::flat_hash_map<PeerId, uint64_t> last_ended_;  // By starter.
   Time rests_until_{};

@@ -13,7 +13,7 @@ void Claims::for_each_hold(const Visit& visit) const {
     see(record, record.remote);
   }
   tables_.copies.for_each(see);
-  tables_.thunks.for_each([&](const ThunkCopies::Copy& copy) {
+  thunks_.for_each([&](const ThunkCopies::Copy& copy) {
     visit(Key{copy.holder, copy.address.origin, copy.address.slot}, copy.value);
   });
 }

@@ -14,7 +14,8 @@
 #include <tuple>
 #include <vector>
 
-#include "graph/tables.h"
+#include "graph/hints/copies/thunk_copies.h"
+#include "graph/names/tables.h"
 
 namespace lazuli::graph {
 
@@ -22,7 +23,7 @@ class Claims {
  public:
   using ByHolder = std::map<PeerId, std::vector<Address>>;
 
-  explicit Claims(Tables& tables) : tables_(tables) {}
+  Claims(Tables& tables, ThunkCopies& thunks) : tables_(tables), thunks_(thunks) {}
 
   // Forgets all, at the end of a census.
   void reset();
@@ -33,7 +34,7 @@ class Claims {
   ByHolder take();
   // Whether this node may hold anything on another.
   [[nodiscard]] bool has_holds() const {
-    return tables_.placeholders.size() + tables_.copies.size() + tables_.thunks.size() > 0;
+    return tables_.placeholders.size() + tables_.copies.size() + thunks_.size() > 0;
   }
   // Whether any hold may yet be claimed.
   [[nodiscard]] bool has_unreached() const { return !unreached_.empty(); }
@@ -49,6 +50,7 @@ class Claims {
   [[nodiscard]] bool is_marked(Value object) const;
 
   Tables& tables_;
+  ThunkCopies& thunks_;
   absl::flat_hash_set<Key> unreached_;
   absl::flat_hash_set<Key> claimed_;
   // By place in memory. A young object may inherit a mark, which only leads to a needless claim.

@@ -25,8 +25,16 @@ size_t with_growth(size_t bytes) { return bytes + bytes / 4 + kLeastGrowthBytes;
 
 }  // namespace
 
-Collection::Collection(Tables& tables, Census& census)
-    : tables_(tables), census_(census), collected_at_(tables.host.now()), cache_aged_at_(collected_at_) {
+Collection::Collection(Tables& tables, Regions& regions, ThunkCopies& thunks, Reruns& reruns,
+                       DroppedInputs& dropped_inputs, Census& census)
+    : tables_(tables),
+      regions_(regions),
+      thunks_(thunks),
+      reruns_(reruns),
+      dropped_inputs_(dropped_inputs),
+      census_(census),
+      collected_at_(tables.host.now()),
+      cache_aged_at_(collected_at_) {
   tables_.heap.add_roots(this);
 }
 
@@ -44,10 +52,10 @@ bool Collection::may_pin_stream() const {
 
 Time Collection::step(Time now) {
   heap::Heap& heap = tables_.heap;
-  if (may_pin_stream() || tables_.regions.is_bloated()) heap.collect(true);
+  if (may_pin_stream() || regions_.is_bloated()) heap.collect(true);
   has_changed_ = has_changed_ || has_releases_ || tables_.machine.runs() != runs_at_collection_;
   if (!is_hurried_ &&
-      (!has_changed_ || tables_.placeholders.size() + tables_.copies.size() + tables_.thunks.size() == 0))
+      (!has_changed_ || tables_.placeholders.size() + tables_.copies.size() + thunks_.size() == 0))
     return kNever;
   const Duration guess = kFixedCost + (heap.old_bytes() + tables_.machine.stack_bytes()) * kCostPerByte +
                          tables_.directory.page_count() * kCostPerPage;
@@ -97,7 +105,7 @@ void Collection::trace_cache(heap::Collector& collector) {
 
 // The heap calls this only when the machine has nothing more to trace. For a census, the cache is a root.
 bool Collection::trace_dependents(heap::Collector& collector) {
-  if (phase_ != Phase::Recipes && tables_.regions.trace_rooted(collector)) return true;
+  if (phase_ != Phase::Recipes && regions_.trace_rooted(collector)) return true;
   const bool is_for_census = collector.is_major() && census_.is_open();
   const size_t before = collector.is_major() ? collector.kept_bytes() : 0;
   switch (phase_) {
@@ -124,12 +132,12 @@ bool Collection::trace_dependents(heap::Collector& collector) {
     case Phase::Cache:
       if (collector.is_major()) needed_bytes_ = before;
       tables_.directory.sweep(collector, [&](Address address, Value value) {
-        if (tables_.options.self == tables_.options.root) tables_.dropped_inputs.add(address, value);
+        if (tables_.options.self == tables_.options.root) dropped_inputs_.add(address, value);
       });
-      tables_.regions.cut_off_unreached(collector);
+      regions_.cut_off_unreached(collector);
       tables_.placeholders.let_go_of_unreached(collector);
       tables_.copies.sweep(collector);
-      tables_.thunks.sweep(collector);
+      thunks_.sweep(collector);
       tables_.machine.memo().forget_unreached(collector);
       tables_.routes.begin_collection(collector);
       phase_ = Phase::Recipes;
@@ -143,9 +151,9 @@ bool Collection::trace_dependents(heap::Collector& collector) {
 void Collection::sweep(heap::Collector& collector) {
   tables_.routes.end_collection(collector);
   tables_.placeholders.sweep(collector);
-  tables_.reruns.sweep(collector);
-  tables_.dropped_inputs.sweep(collector);
-  tables_.regions.sweep(collector);
+  reruns_.sweep(collector);
+  dropped_inputs_.sweep(collector);
+  regions_.sweep(collector);
   tables_.directory.sweep_placeholders(collector);
   if (!collector.is_major()) return;
   is_mostly_spare_ = collector.kept_bytes() > 2 * used_bytes_;
@@ -153,7 +161,7 @@ void Collection::sweep(heap::Collector& collector) {
   spdlog::debug(
       "kept in {} ms: {} MiB for tasks, {} with holds, {} with the cache, {} with recipes; regions {}",
       last_cost_ / 1ms, task_bytes_ >> 20, used_bytes_ >> 20, needed_bytes_ >> 20,
-      collector.kept_bytes() >> 20, tables_.regions.bytes() >> 20);
+      collector.kept_bytes() >> 20, regions_.bytes() >> 20);
 }
 
 }  // namespace lazuli::graph

@@ -10,15 +10,20 @@
 
 #include <cstdint>
 
+#include "graph/codec/regions/regions.h"
 #include "graph/collection/census.h"
 #include "graph/collection/remains.h"
-#include "graph/tables.h"
+#include "graph/hints/copies/thunk_copies.h"
+#include "graph/names/tables.h"
+#include "graph/repair/dropped_inputs.h"
+#include "graph/repair/reruns.h"
 
 namespace lazuli::graph {
 
 class Collection : private heap::Roots {
  public:
-  Collection(Tables& tables, Census& census);
+  Collection(Tables& tables, Regions& regions, ThunkCopies& thunks, Reruns& reruns,
+             DroppedInputs& dropped_inputs, Census& census);
   Collection(const Collection&) = delete;
   Collection& operator=(const Collection&) = delete;
   ~Collection() override;
@@ -47,8 +52,12 @@ class Collection : private heap::Roots {
   void sweep(heap::Collector& collector) override;
 
   Tables& tables_;
+  Regions& regions_;
+  ThunkCopies& thunks_;
+  Reruns& reruns_;
+  DroppedInputs& dropped_inputs_;
   Census& census_;
-  Remains remains_{tables_};
+  Remains remains_{tables_, thunks_};
   Phase phase_ = Phase::Roots;  // What has been traced.
   size_t held_bytes_ = 0;
   size_t used_bytes_ = 0;  // Without what only the cache and the recipes keep.

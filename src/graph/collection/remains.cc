@@ -16,7 +16,7 @@ void Remains::trace(heap::Collector& collector) {
   const size_t most_bytes = collector.kept_bytes() + tables_.heap.limit_bytes() / kLimitParts;
   const absl::flat_hash_map<Address, uint64_t> before = std::exchange(ends_, {});
   bool has_room = true;
-  tables_.thunks.for_each([&](const ThunkCopies::Copy& copy) {
+  thunks_.for_each([&](const ThunkCopies::Copy& copy) {
     Value value = copy.value;
     if (!has_room || collector.survives(value)) return;
     value = follow(value);
@@ -34,7 +34,7 @@ void Remains::trace(heap::Collector& collector) {
 void Remains::spare(absl::flat_hash_set<uint64_t>& objects) const {
   constexpr size_t kBytesPerElement = 64;
   size_t bytes = 0;
-  tables_.thunks.for_each([&](const ThunkCopies::Copy& copy) {
+  thunks_.for_each([&](const ThunkCopies::Copy& copy) {
     if (copy.value.is_immediate() || copy.value.kind() != Kind::Array) return;
     bytes += copy.value.header().pointer_count() * kBytesPerElement;
     if (bytes <= tables_.heap.limit_bytes() / kLimitParts) objects.insert(copy.value.bits);

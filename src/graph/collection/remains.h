@@ -11,13 +11,14 @@
 
 #include <cstdint>
 
-#include "graph/tables.h"
+#include "graph/hints/copies/thunk_copies.h"
+#include "graph/names/tables.h"
 
 namespace lazuli::graph {
 
 class Remains {
  public:
-  explicit Remains(Tables& tables) : tables_(tables) {}
+  Remains(Tables& tables, ThunkCopies& thunks) : tables_(tables), thunks_(thunks) {}
 
   // A step of a major collection, once all that is needed has been traced.
   void trace(heap::Collector& collector);
@@ -26,6 +27,7 @@ class Remains {
 
  private:
   Tables& tables_;
+  ThunkCopies& thunks_;
   absl::flat_hash_map<Address, uint64_t> ends_;  // Of those that are dead: when they go, in allocated bytes.
 };
 

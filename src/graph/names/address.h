@@ -37,4 +37,11 @@ struct Run {
 // The last run comes first, so that a walk can pop them.
 using Path = std::vector<Run>;
 
+// Of a walk over a value.
+enum class Order : uint8_t {
+  BreadthFirst,
+  DepthFirst,
+  Spine,  // Breadth-first, but only last pointers are followed.
+};
+
 }  // namespace lazuli::graph

@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "graph/codec/packet.h"
+#include "code/object.h"
 #include "graph/names/address.h"
 #include "graph/names/slab.h"
 

@@ -14,7 +14,6 @@
 #include <utility>
 #include <vector>
 
-#include "graph/codec/packet.h"
 #include "graph/names/address.h"
 #include "graph/names/folding_records.h"
 #include "graph/names/links.h"

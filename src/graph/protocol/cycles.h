@@ -21,10 +21,10 @@
 #include <vector>
 
 #include "graph/codec/messages.h"
+#include "graph/names/tables.h"
 #include "graph/protocol/demands.h"
 #include "graph/protocol/fetcher.h"
-#include "graph/repair/waits.h"
-#include "graph/tables.h"
+#include "graph/protocol/waits.h"
 
 namespace lazuli::graph {
 

@@ -4,7 +4,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "graph/global_heap.h"
 #include "graph/repair/paths.h"
 #include "machine/spill/bales.h"
 
@@ -64,7 +63,7 @@ void Demands::on_fetch(PeerId from, Fetch fetch, std::optional<Value> subject) {
   for (const Address extra : fetch.extras) tables_.holds.confirm_mention(extra);
   if (redirects_.redirect(from, fetch)) return;
   if (subject && is_dead_end(from, fetch, entry)) subject.reset();
-  tables_.trees.name();
+  copying_.trees.name();
   Plan plan = planner_.plan(from, fetch, entry);
   plan.takes_recipe = !fetch.is_repair && !fetch.is_overrun;
   const Id id = add(from, std::move(fetch), subject ? *subject : make_lost(tables_.heap));
@@ -196,7 +195,7 @@ bool Demands::advance(Id id) {
     if (Reference::is(value)) {
       const bool is_passed_on = demand.fetch.path.empty() && !demand.fetch.is_repair &&
                                 demand.peer != kSelf && Regions::can_mention(Reference::of(value));
-      if (!is_passed_on && tables_.regions.open(value)) continue;
+      if (!is_passed_on && regions_.open(value)) continue;
       is_passed_on ? reply(id, value, Plan::Roots::Values) : wait(id, value);
       return true;
     }
@@ -211,7 +210,7 @@ bool Demands::advance(Id id) {
     if (value.header().is_thunk() && !demand.is_spark &&
         !(demand.fetch.is_overrun && demand.fetch.path.empty()) && !std::exchange(demand.was_tried, true)) {
       demand.ahead = std::make_unique<Ahead>(
-          tables_,
+          tables_, copying_, guesses_,
           Plan{.reader = demand.peer, .copies_root = demand.fetch.takes_thunk() && !demand.fetch.is_overrun},
           value);
       continue;
@@ -237,7 +236,7 @@ bool Demands::advance(Id id) {
 bool Demands::answer(Id id, Value value) {
   Demand& demand = demands_[id];
   if (!demand.ahead && demand.is_spark && !is_leaf(value) && tables_.code.has_wanted()) {
-    demand.ahead = std::make_unique<Ahead>(tables_,
+    demand.ahead = std::make_unique<Ahead>(tables_, copying_, guesses_,
                                            Plan{.reader = demand.peer,
                                                 .budget_bytes = kWholeResultBytes / 2,
                                                 .order = Order::DepthFirst,
@@ -246,8 +245,9 @@ bool Demands::answer(Id id, Value value) {
     if (!demand.ahead->run()) return false;
   }
   if (!demand.ahead && !demand.is_spark && !demand.fetch.only_looks && demand.plan.budget_bytes > 0 &&
-      (lazy_packets_ > 0 || demand.was_tried || tables_.arrays.is_lazy(value, demand.peer))) {
-    demand.ahead = std::make_unique<Ahead>(tables_, demand.plan, value, std::move(demand.fetch.extras));
+      (lazy_packets_ > 0 || demand.was_tried || copying_.arrays.is_lazy(value, demand.peer))) {
+    demand.ahead = std::make_unique<Ahead>(tables_, copying_, guesses_, demand.plan, value,
+                                           std::move(demand.fetch.extras));
     if (!demand.ahead->run()) return false;
   }
   if (demand.plan.goes_on) forerunners_.run_ahead(demand.value.get(), demand.plan.read_bytes);
@@ -256,10 +256,10 @@ bool Demands::answer(Id id, Value value) {
 }
 
 bool Demands::is_unjudged(Value value) {
-  tables_.trees.name();
-  return tables_.has_recipe(value)
-             ? tables_.trees.is_unjudged(tables_.directory.address(tables_.directory.find(value)))
-             : tables_.arrays.is_unjudged(value);
+  copying_.trees.name();
+  return copying_.trees.has_recipe(value)
+             ? copying_.trees.is_unjudged(tables_.directory.address(tables_.directory.find(value)))
+             : copying_.arrays.is_unjudged(value);
 }
 
 // This node's tasks will soon give samples of a tree, or of an array's elements that have been waiting for
@@ -269,7 +269,7 @@ bool Demands::awaits_verdict(Id id) {
   if (demand.is_spark || demand.peer == kSelf || demand.postponements == kMostPostponements ||
       !is_unjudged(demand.value.get()))
     return false;
-  if (demand.postponements++ == 0) tables_.sampler.renew_credit();
+  if (demand.postponements++ == 0) copying_.sampler.renew_credit();
   demand.stage = Stage::Postponed;
   if (postponed_.empty()) postponed_until_ = tables_.host.now() + kPostponement;
   postponed_.push_back(id);
@@ -300,7 +300,7 @@ bool Demands::should_copy(const Demand& demand, Value value) const {
   const Entry entry = tables_.directory.find(value);
   return !demand.is_spark && demand.fetch.takes_thunk() && !demand.fetch.is_overrun &&
          (entry == kNoEntry || !tables_.directory.has(entry, Flag::Settled)) &&
-         tables_.thunks.suits(value, value.header(), demand.peer);
+         copying_.thunks.suits(value, value.header(), demand.peer);
 }
 
 // The root could not repair a thunk's free variables if this node died, and has no lender to fall back on.
@@ -310,7 +310,7 @@ bool Demands::should_lend(const Demand& demand, Value thunk) const {
   if (tables_.links.peer(demand.peer) == tables_.options.root) return false;
   if (!demand.fetch.path.empty()) return false;
   // If it may be a copy here too, it is to overrun here, and so lead to its home.
-  if (demand.fetch.is_overrun && tables_.costs.has_repeated()) return false;
+  if (demand.fetch.is_overrun && copying_.costs.has_repeated()) return false;
   // The asker's collector may have run its own, so that what overran is the field that this one reads.
   if (demand.fetch.is_overrun && header.kind() == Kind::Selector) return false;
   const Entry entry = tables_.directory.find(thunk);
@@ -330,7 +330,7 @@ void Demands::wait(Id id, Value value) {
     (demand.is_spark && !demanded ? polled_sparks_ : polled_).push_back(id);
   } else {
     demand.stage = Stage::Watched;
-    tables_.machine.watch(value, GlobalHeap::kTokenBit | id);
+    tables_.machine.watch(value, kTokenBit | id);
   }
   if (value.kind() == Kind::Remote) {
     fetcher_.want(value, demanded);
@@ -342,7 +342,7 @@ void Demands::wait(Id id, Value value) {
 void Demands::reply(Id id, Value value, Plan::Roots roots) {
   const Demand& demand = demands_[id];
   const PeerId to = demand.peer;
-  if (demand.is_spark) tables_.findings.exchange().hurry();
+  if (demand.is_spark) copying_.findings.exchange().hurry();
   Plan plan = roots == Plan::Roots::Loans
                   ? Plan{.reader = to, .budget_bytes = kFirstPacketBytes, .roots = roots, .lends = true}
                   : demand.plan;

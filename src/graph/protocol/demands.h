@@ -23,20 +23,29 @@
 
 #include "graph/codec/messages.h"
 #include "graph/codec/packets/packer.h"
+#include "graph/codec/regions/regions.h"
+#include "graph/hints/copies/copying.h"
 #include "graph/hints/reading/ahead.h"
 #include "graph/hints/reading/forerunners.h"
+#include "graph/hints/reading/guesses.h"
 #include "graph/hints/reading/planner.h"
 #include "graph/hints/reading/redirects.h"
+#include "graph/names/tables.h"
 #include "graph/protocol/fetcher.h"
 #include "graph/repair/milestones.h"
-#include "graph/tables.h"
 
 namespace lazuli::graph {
 
 class Demands {
  public:
-  Demands(Tables& tables, Packer& packer, Fetcher& fetcher)
-      : tables_(tables), packer_(packer), fetcher_(fetcher) {}
+  Demands(Tables& tables, Regions& regions, Copying& copying, Guesses& guesses, Packer& packer,
+          Fetcher& fetcher)
+      : tables_(tables),
+        regions_(regions),
+        copying_(copying),
+        guesses_(guesses),
+        packer_(packer),
+        fetcher_(fetcher) {}
 
   void add_spark(PeerId lender, Id request, Value thunk);
   // `subject` is what the fetch's address stands for.
@@ -114,6 +123,9 @@ class Demands {
   void reply(Id id, Value value, Plan::Roots roots);
 
   Tables& tables_;
+  Regions& regions_;
+  Copying& copying_;
+  Guesses& guesses_;
   Packer& packer_;
   Fetcher& fetcher_;
   Slab<Demand> demands_;
@@ -129,9 +141,9 @@ class Demands {
   int lazy_packets_ = 0;  // For so many more packets, it is worth looking ahead for thunks.
   // A constant's code runs once, so only a slow one before it can tell that it is worth lending.
   bool lends_constants_ = tables_.options.self != tables_.options.root;
-  Redirects redirects_{tables_};
-  Forerunners forerunners_{tables_};
-  Planner planner_{tables_};
+  Redirects redirects_{tables_, regions_.origins()};
+  Forerunners forerunners_{tables_, copying_.costs};
+  Planner planner_{tables_, regions_.origins()};
   Milestones milestones_{tables_};
 };
 

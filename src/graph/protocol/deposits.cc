@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "graph/global_heap.h"
 #include "graph/protocol/fetcher.h"
 
 namespace lazuli::graph {
@@ -17,7 +16,7 @@ size_t most_window_bytes(const heap::Heap& heap) {
 }  // namespace
 
 Deposits::Deposits(Tables& tables, Fetcher& fetcher) : tables_(tables), fetcher_(fetcher) {
-  tables.want_spilled = [this](Value spilled, bool is_demanded) { want(spilled, is_demanded); };
+  fetcher.set_spilled_source([this](Value spilled, bool is_demanded) { want(spilled, is_demanded); });
 }
 
 void Deposits::start(std::vector<PeerId> candidates, bool insists) {
@@ -143,7 +142,7 @@ void Deposits::want(Value spilled, bool is_demanded) {
   const std::optional<Value> body = bales_.open(spilled);
   if (!body) return;
   waits_.push_back({{tables_.heap, spilled}, {tables_.heap, *body}, is_demanded});
-  tables_.machine.watch(*body, GlobalHeap::kTokenBit);  // It brings a step.
+  tables_.machine.watch(*body, kTokenBit);  // It brings a step.
   fetcher_.want(*body, is_demanded);
   for (const Value ahead : bales_.bodies_ahead(spilled, most_window_bytes(tables_.heap)))
     fetcher_.look_at(tables_.placeholders.of(ahead));

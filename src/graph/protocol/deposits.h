@@ -18,7 +18,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "graph/tables.h"
+#include "graph/names/tables.h"
 #include "machine/spill/bales.h"
 
 namespace lazuli::graph {

@@ -26,7 +26,7 @@ constexpr uint8_t kMaxRounds = 8;
 }  // namespace
 
 void Fetcher::want(Value remote, bool demanded, uint64_t task) {
-  if (machine::is_spilled(remote)) return tables_.want_spilled(remote, demanded);
+  if (machine::is_spilled(remote)) return want_spilled_(remote, demanded);
   if (Reference::is(remote)) return buyer_.want(remote, task);
   if (Tripwire::is(remote)) {
     const Value next = Tripwire::next(remote);
@@ -143,7 +143,7 @@ bool Fetcher::ask_anchor(Placeholder& record, Anchor anchor) {
         !tables_.directory.has(entry, Flag::Settled)) {
       tables_.directory.set(entry, Flag::Settled);
       ++tables_.counters.repairs;
-      tables_.reruns.expect(*anchor.value);
+      reruns_.expect(*anchor.value);
     }
     anchor.address = tables_.directory.address(entry);
     tables_.holds.add(kSelf, entry);
@@ -209,7 +209,7 @@ void Fetcher::recall(Placeholder& record) {
                   Flag::Settled);
   tables_.placeholders.resolve(record, recipe);
   ++tables_.counters.repairs;
-  if (is_thunk) tables_.reruns.expect(recipe);
+  if (is_thunk) reruns_.expect(recipe);
   if (is_idle_spark) tables_.host.respark(recipe);
 }
 

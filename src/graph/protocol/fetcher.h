@@ -22,6 +22,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "base/bytes.h"
@@ -29,18 +30,23 @@
 #include "graph/codec/packets/unpacker.h"
 #include "graph/hints/reading/purses.h"
 #include "graph/hints/reading/read_ahead.h"
+#include "graph/names/tables.h"
 #include "graph/protocol/regions/buyer.h"
 #include "graph/repair/open_ways.h"
+#include "graph/repair/reruns.h"
 #include "graph/repair/waypoints.h"
-#include "graph/tables.h"
 
 namespace lazuli::graph {
 
 class Fetcher {
  public:
-  Fetcher(Tables& tables, Unpacker& unpacker, Buyer& buyer)
-      : tables_(tables), unpacker_(unpacker), buyer_(buyer) {}
+  Fetcher(Tables& tables, Reruns& reruns, Unpacker& unpacker, Buyer& buyer)
+      : tables_(tables), reruns_(reruns), unpacker_(unpacker), buyer_(buyer) {}
 
+  // Who answers want() for an entry of a bale, or a receipt.
+  void set_spilled_source(std::function<void(Value spilled, bool demanded)> want) {
+    want_spilled_ = std::move(want);
+  }
   // Something waits for a Remote. It may be resolved within the call.
   void want(Value remote, bool demanded, uint64_t task = 0);
   // Likewise, and it is a task of this node.
@@ -103,11 +109,13 @@ class Fetcher {
   void give_up(Placeholder& record);
 
   Tables& tables_;
+  Reruns& reruns_;
   Waypoints waypoints_{tables_};
   Unpacker& unpacker_;
   Purses purses_{tables_};
   Buyer& buyer_;
   OpenWays open_ways_{tables_.placeholders};
+  std::function<void(Value, bool)> want_spilled_;
   std::vector<Id> demanded_;
   std::vector<Id> repairs_;
   std::vector<HeldBack> held_back_;

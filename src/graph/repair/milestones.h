@@ -13,8 +13,8 @@
 #include <utility>
 #include <vector>
 
+#include "graph/names/tables.h"
 #include "graph/repair/paths.h"
-#include "graph/tables.h"
 
 namespace lazuli::graph {
 

@@ -12,7 +12,7 @@
 #include <cstdint>
 
 #include "graph/names/placeholders.h"
-#include "graph/repair/routes.h"
+#include "graph/names/routes.h"
 
 namespace lazuli::graph {
 

@@ -5,9 +5,9 @@
 #include <cstdint>
 #include <vector>
 
+#include "graph/names/routes.h"
 #include "graph/names/scratch.h"
 #include "graph/repair/paths.h"
-#include "graph/repair/routes.h"
 
 namespace lazuli::graph {
 

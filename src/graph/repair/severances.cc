@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "graph/tables.h"
+#include "graph/names/tables.h"
 
 namespace lazuli::graph {
 

@@ -11,7 +11,7 @@
 // lender, which runs the loan again if it fails.
 #pragma once
 
-#include "graph/tables.h"
+#include "graph/names/tables.h"
 
 namespace lazuli::graph {
 

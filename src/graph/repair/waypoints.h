@@ -8,7 +8,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "graph/tables.h"
+#include "graph/names/tables.h"
 
 namespace lazuli::graph {
 

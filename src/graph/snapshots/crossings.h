@@ -37,21 +37,11 @@
 #include "base/bytes.h"
 #include "graph/names/address.h"
 #include "graph/snapshots/crossings_format.h"
+#include "graph/snapshots/innards.h"
 #include "heap/heap.h"
 #include "net/peer.h"
 
 namespace lazuli::graph {
-
-class Demands;
-struct Tables;
-
-// What both directions need of a GlobalHeap.
-struct Innards {
-  Tables& tables;
-  Demands& demands;
-  absl::flat_hash_map<uint32_t, heap::Handle>& constants;  // By the number of their code.
-  std::function<Value(uint32_t)> constant;
-};
 
 // It changes nothing.
 class CrossingsWriter {

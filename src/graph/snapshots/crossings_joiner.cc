@@ -1,9 +1,10 @@
 // A message is an ask or an answer, and says whether no ask will follow it. An ask then has, for each import,
 // its number, the Sort that it takes and its export's name. The answer has the number, a Finding, and any
 // address.
+#include "graph/hints/copies/copying.h"
+#include "graph/names/tables.h"
 #include "graph/snapshots/crossings.h"
 #include "graph/snapshots/crossings_format.h"
-#include "graph/tables.h"
 
 namespace lazuli::graph {
 namespace {
@@ -105,14 +106,14 @@ void CrossingsJoiner::join_trees() {
                               !value.pointers().empty() && tables.directory.find(value) == kNoEntry;
     const Entry first = can_be_named ? tables.directory.find(tree.address) : kNoEntry;
     if (can_be_named && first == kNoEntry) {
-      tables.trees.restore({tree.address, value, recipe});
+      heap_.copying.restore_tree({tree.address, value, recipe});
     } else if (tables.options.self == tables.options.root) {
-      tables.trees.restore({{}, value, recipe});
+      heap_.copying.trees.restore({{}, value, recipe});
     } else if (can_be_named) {
       seconds.push_back({value, tables.directory.value(first)});
     }
   }
-  tables.trees.name();
+  heap_.copying.trees.name();
   if (!seconds.empty()) tables.heap.substitute(seconds);
 }
 

@@ -1,9 +1,10 @@
 #include "graph/codec/regions/expansion.h"
 #include "graph/codec/regions/reference.h"
+#include "graph/hints/copies/copying.h"
+#include "graph/names/tables.h"
 #include "graph/protocol/demands.h"
 #include "graph/snapshots/crossings.h"
 #include "graph/snapshots/crossings_format.h"
-#include "graph/tables.h"
 #include "table/courier.h"
 
 namespace lazuli::graph {
@@ -42,10 +43,10 @@ CrossingsWriter::CrossingsWriter(Innards heap, Keep keep) : heap_(std::move(heap
     readers_.insert(lender);
     add_export(ExportName::of_spark(lender, request), value);
   });
-  for_each_piece(heap_.tables, [&](uint64_t region, uint64_t piece, Value value) {
+  for_each_piece(heap_.regions, [&](uint64_t region, uint64_t piece, Value value) {
     add_export(ExportName::of_piece(kSelf, region, piece), value);
     // A reader may have made a placeholder of it, whose hold is in flight.
-    if (const Region* own = piece::is_exit(piece) ? heap_.tables.regions.find({kSelf, region}) : nullptr)
+    if (const Region* own = piece::is_exit(piece) ? heap_.regions.find({kSelf, region}) : nullptr)
       add_export(ExportName::of(Regions::address_of_exit(*own, piece)), value);
   });
 }
@@ -53,7 +54,7 @@ CrossingsWriter::CrossingsWriter(Innards heap, Keep keep) : heap_(std::move(heap
 void CrossingsWriter::add_trees() {
   Tables& tables = heap_.tables;
   trees_.varint(tables.directory.next_slot());
-  for (const auto& [address, value, recipe] : tables.trees.sent()) {
+  for (const auto& [address, value, recipe] : heap_.copying.trees.sent()) {
     const bool is_roots = address && tables.links.peer(address.origin) == tables.options.root;
     if (!is_roots && tables.options.self != tables.options.root) continue;
     for (const uint64_t number : {keep_(value), keep_(recipe), is_roots ? address.slot + 1 : 0})
@@ -92,9 +93,9 @@ Value CrossingsWriter::replace(Value remote) const {
   if (remote.header().extra() == kFindingWaitSubkind) return follow(remote.pointer(0));
   if (Reference::is(remote)) {
     // So shared data is written once, by its home.
-    const PeerId home = name_of(tables, remote).home;
+    const PeerId home = name_of(heap_.regions, remote).home;
     if (home != kSelf && home != kNoPeer && !tables.links.is_suspected(home)) return remote;
-    return local_value(tables, remote).value_or(remote);
+    return local_value(heap_.regions, remote).value_or(remote);
   }
   const Placeholder* record = tables.placeholders.of(remote);
   if (record == nullptr || record->role != Role::Overrun) return remote;
@@ -104,7 +105,7 @@ Value CrossingsWriter::replace(Value remote) const {
 
 void CrossingsWriter::add_import(Value remote) {
   if (Reference::is(remote)) {
-    const PieceName name = name_of(heap_.tables, remote);
+    const PieceName name = name_of(heap_.regions, remote);
     return add_import(kValueImport, name.route, name.home == kSelf ? kNoPeer : name.home,
                       ExportName::of_piece(name.home, name.region, name.piece));
   }

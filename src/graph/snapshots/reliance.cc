@@ -1,17 +1,20 @@
 #include "graph/snapshots/reliance.h"
 
 #include "graph/codec/regions/reference.h"
-#include "graph/tables.h"
+#include "graph/codec/regions/region.h"
+#include "graph/names/tables.h"
+#include "graph/repair/severances.h"
 
 namespace lazuli::graph {
 
-Reliance::Reliance(Tables& tables, std::span<const Value> remotes) : tables_(tables) {
+Reliance::Reliance(const Innards& heap, std::span<const Value> remotes)
+    : tables_(heap.tables), severances_(heap.severances) {
   for (const Value remote : remotes) {
     if (Reference::is(remote)) add_region(Reference::of(remote).card);
-    if (const Placeholder* record = tables.placeholders.of(remote)) add_placeholder(*record);
+    if (const Placeholder* record = tables_.placeholders.of(remote)) add_placeholder(*record);
   }
-  for (const auto& [reader, entry] : tables.directory.holds()) {
-    if (const Value held = tables.directory.value(entry); Card::is(held)) add_region(held);
+  for (const auto& [reader, entry] : tables_.directory.holds()) {
+    if (const Value held = tables_.directory.value(entry); Card::is(held)) add_region(held);
   }
 }
 
@@ -42,7 +45,7 @@ std::vector<net::Peer> Reliance::sources() const {
 
 std::vector<net::Peer> Reliance::deserted() const {
   std::vector<net::Peer> peers;
-  for (const PeerId peer : tables_.severances.unaware_peers()) peers.push_back(tables_.links.peer(peer));
+  for (const PeerId peer : severances_.unaware_peers()) peers.push_back(tables_.links.peer(peer));
   return peers;
 }
 

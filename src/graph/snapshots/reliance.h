@@ -6,18 +6,18 @@
 #include <vector>
 
 #include "graph/names/address.h"
+#include "graph/snapshots/innards.h"
 #include "heap/heap.h"
 #include "net/peer.h"
 
 namespace lazuli::graph {
 
 struct Placeholder;
-struct Tables;
 
 class Reliance {
  public:
   // `remotes` are those that the part reaches other than through a recipe.
-  Reliance(Tables& tables, std::span<const Value> remotes);
+  Reliance(const Innards& heap, std::span<const Value> remotes);
 
   // Whether some value is known to be on no node, and can at best be repaired.
   [[nodiscard]] bool has_gap() const { return sources_.contains(kNoPeer); }
@@ -31,6 +31,7 @@ class Reliance {
   void add_region(Value card);
 
   Tables& tables_;
+  const Severances& severances_;
   std::set<PeerId> sources_;
 };
 

@@ -2,8 +2,8 @@
 
 #include <utility>
 
+#include "graph/names/tables.h"
 #include "graph/snapshots/crossings.h"
-#include "graph/tables.h"
 
 namespace lazuli::sched {
 

@@ -5,7 +5,7 @@
 
 #include <deque>
 
-#include "graph/tables.h"
+#include "graph/names/tables.h"
 #include "simulation/known_bug.h"
 #include "unit/graph/heaps.h"
 

@@ -1,8 +1,10 @@
 // One failure can stand for many different values. Nothing may take them for one.
 #include <set>
 
+#include "graph/codec/regions/regions.h"
+#include "graph/hints/copies/copying.h"
+#include "graph/names/tables.h"
 #include "graph/snapshots/crossings.h"
-#include "graph/tables.h"
 #include "machine/spill/bales.h"
 #include "unit/graph/trees.h"
 
@@ -79,17 +81,18 @@ TEST(Failures, OneInATreeIsNoBranch) {
   Heaps heaps(2);
   Heaps::Node& node = heaps[1];
   Tables& tables = node.graph.innards().tables;
+  Copying& copying = node.graph.innards().copying;
   const Address address{tables.links.id_of(Heaps::peer(0)), 1};
   const Value lost = make_lost(tables.heap);
   const Value limb = node.list(2);
   const Value tree = node.spark({});
   tables.directory.bind(address, tree);
-  tables.trees.receive(tree, address, address.origin);
+  copying.trees.receive(tree, address, address.origin);
   node.machine.resolve(tree, node.pair(lost, limb));
-  tables.trees.name();
-  tables.branches.start_packet();
-  ASSERT_TRUE(tables.branches.find(limb, tables.code.of(kSpark)));
-  EXPECT_FALSE(tables.branches.find(lost, tables.code.of(kSpark)));
+  copying.trees.name();
+  copying.branches.start_packet();
+  ASSERT_TRUE(copying.branches.find(limb, tables.code.of(kSpark)));
+  EXPECT_FALSE(copying.branches.find(lost, tables.code.of(kSpark)));
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "graph/names/tables.h"
 #include "graph/snapshots/crossings.h"
-#include "graph/tables.h"
 #include "simulation/known_bug.h"
 #include "unit/graph/heaps.h"
 

@@ -2,8 +2,9 @@
 #include <numeric>
 #include <set>
 
+#include "graph/hints/copies/copying.h"
+#include "graph/names/tables.h"
 #include "graph/snapshots/crossings.h"
-#include "graph/tables.h"
 #include "machine/cells.h"
 #include "machine/failure.h"
 #include "memo/audit.h"
@@ -119,7 +120,7 @@ TEST(Keys, PartsThatDifferInOneColumnHaveDifferentOnes) {
 
 TEST(SharedFailure, DoesNotTakeTheNameOfAValueThatWasLost) {
   Heaps heaps(1);
-  Findings& findings = heaps[0].graph.innards().tables.findings;
+  Findings& findings = heaps[0].graph.innards().copying.findings;
   const heap::Handle both = heaps[0].keep(heaps[0].pair(heaps[0].spark({}), heaps[0].spark({})));
   const std::vector<Digest> names = findings.names_of(both.get().pointers());
   const Value loss = make_loss(heaps[0]);
@@ -153,9 +154,12 @@ TEST(SharedFailure, IsNotOneVariableOfALazyArray) {
     home.machine.resolve(variable, loss);
     array.pointer(index) = heaps[0].make(kCell, {variable});
   }
-  home.costs.vouch(1);
+  heaps[0].graph.innards().copying.costs.vouch(1);
   const LazyArrays::Image image =
-      home.arrays.send(home.directory.name(array), home.links.id_of(Heaps::peer(1))).value();
+      heaps[0]
+          .graph.innards()
+          .copying.arrays.send(home.directory.name(array), home.links.id_of(Heaps::peer(1)))
+          .value();
   EXPECT_EQ(image.variables.header().low(), 0);
   EXPECT_EQ(image.gaps, (decltype(image.gaps){{10, 12}, {20, 21}}));
 }
@@ -166,13 +170,13 @@ TEST(SharedFailure, IsNotSentAsTheRecipeOfATreeThatHasIt) {
   const Address address{reader.links.id_of(Heaps::peer(0)), 1};
   const Value tree = heaps[1].spark({});
   reader.directory.bind(address, tree);
-  reader.trees.receive(tree, address, address.origin);
-  reader.trees.name();
-  ASSERT_TRUE(reader.trees.has(address));
+  heaps[1].graph.innards().copying.trees.receive(tree, address, address.origin);
+  heaps[1].graph.innards().copying.trees.name();
+  ASSERT_TRUE(heaps[1].graph.innards().copying.trees.has(address));
   const Value loss = make_loss(heaps[1]);
   reader.machine.resolve(tree, loss);
-  reader.trees.name();
-  EXPECT_FALSE(reader.trees.has(address));
+  heaps[1].graph.innards().copying.trees.name();
+  EXPECT_FALSE(heaps[1].graph.innards().copying.trees.has(address));
 }
 
 // A key means something only on the node that gave it out.

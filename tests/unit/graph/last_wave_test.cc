@@ -2,8 +2,9 @@
 #include <functional>
 #include <ranges>
 
+#include "graph/hints/copies/copying.h"
+#include "graph/names/tables.h"
 #include "graph/snapshots/crossings.h"
-#include "graph/tables.h"
 #include "heaps.h"
 
 namespace lazuli::graph {
@@ -131,13 +132,16 @@ TEST_F(LastWave, AFindingSharesNoPartWithADoomedCopy) {
             Header::make(Kind::Constructor, 1, 4), {copy.get(), copy.get(), copy.get(), copy.get()}));
         make_ring(part);
         EntryBatch batch;
-        ASSERT_TRUE(tables(1).findings.values().write({}, part.get(), kMostSmallWords, batch));
+        ASSERT_TRUE(
+            node(1).graph.innards().copying.findings.values().write({}, part.get(), kMostSmallWords, batch));
         memo::Budget budget{.limit_bytes = 1 << 20};
         WriteOnceTable table(budget, WriteOnceTable::Marks::kClaims, 0);
         table.file(batch.view(), {});
         entry = table.find({}).value;
       },
-      [&] { live_ = node(1).keep(tables(1).findings.values().read(entry).value_or(Value{})); },
+      [&] {
+        live_ = node(1).keep(node(1).graph.innards().copying.findings.values().read(entry).value_or(Value{}));
+      },
       [&] {
         age();
         node(1).graph.shed(true);

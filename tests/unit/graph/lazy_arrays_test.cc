@@ -1,7 +1,8 @@
 #include <gtest/gtest.h>
 
+#include "graph/hints/copies/copying.h"
+#include "graph/names/tables.h"
 #include "graph/snapshots/crossings.h"
-#include "graph/tables.h"
 #include "unit/graph/heaps.h"
 
 namespace lazuli::graph {
@@ -23,15 +24,19 @@ TEST(LazyArrays, CellsKeepTheirNumbersWhetherTheseRiseOrLieBehindSharedLinks) {
     }
     array.pointer(i) = heaps[0].make(kCell, {link, Value::small_word(-i)}, {static_cast<uint64_t>(3 * i)});
   }
-  home.costs.vouch(1);
+  heaps[0].graph.innards().copying.costs.vouch(1);
   const LazyArrays::Image image =
-      home.arrays.send(home.directory.name(array), home.links.id_of(Heaps::peer(1))).value();
+      heaps[0]
+          .graph.innards()
+          .copying.arrays.send(home.directory.name(array), home.links.id_of(Heaps::peer(1)))
+          .value();
   EXPECT_LT(image.bytes.size(), kLength / 4);
 
   const Value copy = reader.heap.allocate(Header::make(Kind::Array, kLength));
   const Address address{reader.links.id_of(Heaps::peer(0)), 1};
   reader.directory.bind(address, copy);
-  reader.arrays.receive(copy, address, reader.directory.find(address), image, address.origin);
+  heaps[1].graph.innards().copying.arrays.receive(copy, address, reader.directory.find(address), image,
+                                                  address.origin);
   for (int64_t i = 0; i < kLength; ++i) {
     const Value cell = copy.pointer(i);
     ASSERT_EQ(cell.pointer(0).payload(), 7 * (i / kRow));

@@ -1,10 +1,11 @@
 // Objects that are longer than a piece, a packet or a message can say.
 #include <sys/mman.h>
 
+#include "graph/codec/packet.h"
 #include "graph/codec/regions/sealer.h"
+#include "graph/names/tables.h"
 #include "graph/protocol/regions/protocol.h"
 #include "graph/snapshots/crossings.h"
-#include "graph/tables.h"
 #include "machine/big.h"
 #include "unit/graph/trees.h"
 
@@ -29,10 +30,11 @@ class SealingLongBytes : public testing::TestWithParam<Header>, private machine:
     Heaps heaps(1);
     machine::Machine machine({.heap = {.limit_bytes = limit_bytes}}, *this);
     Tables tables{{.self = Heaps::peer(0), .root = Heaps::peer(0)}, machine, heaps[0]};
+    Regions regions(tables);
     const Value root = machine.heap().allocate(GetParam());
     root.pointer(0) = Value::of(words_);
-    Region& region = *tables.regions.declare(root, 0, bytes).region;
-    for (Sealer sealer(tables.regions, region); !sealer.run(1000);) continue;
+    Region& region = *regions.declare(root, 0, bytes).region;
+    for (Sealer sealer(regions, region); !sealer.run(1000);) continue;
     return region.is_declined && region.manifest().bytes < 100;
   }
 

@@ -3,8 +3,8 @@
 #include <bit>
 #include <random>
 
+#include "graph/names/tables.h"
 #include "graph/snapshots/crossings.h"
-#include "graph/tables.h"
 #include "unit/graph/heaps.h"
 
 namespace lazuli::graph {

@@ -2,7 +2,7 @@
 #include "graph/codec/packets/mentions.h"
 #include "graph/collection/collection.h"
 #include "graph/hints/copies/thunk_keys.h"
-#include "graph/tables.h"
+#include "graph/names/tables.h"
 #include "machine/joint.h"
 #include "unit/graph/heaps.h"
 
@@ -181,8 +181,12 @@ TEST(Addresses, AValueEvictedBehindATripwireComesAgainByEither) {
   Heaps heaps(1);
   Heaps::Node& node = heaps[0];
   Tables tables({.self = Heaps::peer(0), .root = Heaps::peer(0), .code = code()}, node.machine, node);
-  Census census(tables);
-  const Collection collection(tables, census);
+  Copying copying(tables);
+  Regions regions(tables);
+  Reruns reruns;
+  DroppedInputs dropped_inputs;
+  Census census(tables, regions, copying);
+  const Collection collection(tables, regions, copying.thunks, reruns, dropped_inputs, census);
   const PeerId source = tables.links.id_of(Heaps::peer(1));
   const Placeholder record{.address = {source, 1}, .source = source, .holder = source, .held = {source, 1}};
   const Address other{source, 2};
@@ -198,7 +202,9 @@ TEST(Addresses, AValueEvictedBehindATripwireComesAgainByEither) {
 
   Positions positions(tables.routes, tables.code);
   const Value again = node.pair(Value::small_word(1), {});
-  EXPECT_EQ(Mentions(tables, positions).adopt(tables.directory.find(other), again), again);
+  EXPECT_EQ(
+      Mentions(tables, copying.thunks, dropped_inputs, positions).adopt(tables.directory.find(other), again),
+      again);
   for (const Value field : reader.get().pointers()) EXPECT_EQ(follow(field), again);
 }
 

@@ -190,9 +190,13 @@ TEST(Purses, AFetchFromAnotherPurseDoesNotWaitForAPurchase) {
 TEST(LazyPart, MayBeScannedThoughItHasNoFrontier) {
   Heaps heaps(2);
   Tables tables({.self = Heaps::peer(0), .root = Heaps::peer(0)}, heaps[0].machine, heaps[0]);
-  Unpacker unpacker(tables);
-  RegionExchange exchange(tables);
-  Fetcher fetcher(tables, unpacker, exchange.buyer());
+  Copying copying(tables);
+  Regions regions(tables);
+  Reruns reruns;
+  DroppedInputs dropped_inputs;
+  Unpacker unpacker(tables, regions, copying, dropped_inputs);
+  RegionExchange exchange(tables, regions);
+  Fetcher fetcher(tables, reruns, unpacker, exchange.buyer());
   const PeerId maker = tables.links.id_of(Heaps::peer(1));
   const Placeholder& part =
       tables.placeholders.make({.address = {maker, 1},

@@ -14,9 +14,9 @@ TEST(Severances, AReaderLearnsOfABreakThatOnlyTheHolderSaw) {
     return heaps[1].keep(rest);
   };
   const auto has_gap = [&](const heap::Handle& remote) {
-    return Reliance(heaps[1].graph.innards().tables, std::array{remote.get()}).has_gap();
+    return Reliance(heaps[1].graph.innards(), std::array{remote.get()}).has_gap();
   };
-  const auto deserted = [&] { return Reliance(heaps[0].graph.innards().tables, {}).deserted().size(); };
+  const auto deserted = [&] { return Reliance(heaps[0].graph.innards(), {}).deserted().size(); };
   const heap::Handle before = rest_of_new_list();
   EXPECT_FALSE(has_gap(before));
 

@@ -18,7 +18,7 @@ bool Measure::fits(std::span<const Value> roots, PeerId reader, Scope scope, siz
     if (is_leaf(object)) return false;
     if (is_far(object.header())) return true;
     if (object.is_evaluated() && Origins::may_have(object.header())) {
-      const Origin origin = tables_.regions.origins().find(object);
+      const Origin origin = origins_.find(object);
       bytes += origin ? kMentionBytes : 0;
       if (origin && !origin.region->is_declined) return true;
     }

@@ -5,8 +5,9 @@
 #include <cstddef>
 #include <span>
 
+#include "graph/codec/regions/origins.h"
 #include "graph/codec/walk.h"
-#include "graph/tables.h"
+#include "graph/names/tables.h"
 
 namespace lazuli::graph {
 
@@ -14,7 +15,7 @@ class Measure {
  public:
   enum class Scope : uint8_t { All, Private };
 
-  explicit Measure(Tables& tables) : tables_(tables) {}
+  Measure(Tables& tables, Origins& origins) : tables_(tables), origins_(origins) {}
 
   // Counts what the roots reach that `reader` lacks, through data and through the free variables of thunks
   // that could be lent with them. Sharing among the objects only makes it answer no too soon.
@@ -22,6 +23,7 @@ class Measure {
 
  private:
   Tables& tables_;
+  Origins& origins_;
   const Directory& directory_ = tables_.directory;
   Walk walk_;
 };

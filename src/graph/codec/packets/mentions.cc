@@ -1,5 +1,7 @@
 #include "graph/codec/packets/mentions.h"
 
+#include "graph/codec/regions/reference.h"
+
 namespace lazuli::graph {
 
 Entry Mentions::look_up(Address address) {
@@ -69,7 +71,7 @@ void Mentions::merge(Placeholder& record, const Reference& reference, Place plac
 Value Mentions::route_for(const Reference& reference, Place place) {
   Value route = positions_.route_to(place.parent, place.field);
   if (route.is_immediate()) {
-    if (const std::optional<Value> input = tables_.dropped_inputs.find(reference.address))
+    if (const std::optional<Value> input = dropped_inputs_.find(reference.address))
       route = tables_.routes.from_recipe(*input);
   }
   return reference.source == reference.sender
@@ -101,7 +103,7 @@ Value Mentions::take_copy(Address address, Value thunk, PeerId sender) {
       (record->role == Placeholder::Role::Spark || record->role == Placeholder::Role::Overrun);
   if (entry == kNoEntry) entry = bind(address, thunk);
   const Value value = is_refused ? directory.value(entry) : adopt(entry, thunk);
-  tables_.thunks.on_received(entry, {thunk, address, sender}, value == thunk);
+  thunks_.on_received(entry, {thunk, address, sender}, value == thunk);
   return value;
 }
 

@@ -6,8 +6,10 @@
 
 #include <cstdint>
 
+#include "graph/hints/copies/thunk_copies.h"
+#include "graph/names/tables.h"
+#include "graph/repair/dropped_inputs.h"
 #include "graph/repair/positions.h"
-#include "graph/tables.h"
 
 namespace lazuli::graph {
 
@@ -32,7 +34,8 @@ class Mentions {
     Id made = 0;  // A new placeholder.
   };
 
-  Mentions(Tables& tables, Positions& positions) : tables_(tables), positions_(positions) {}
+  Mentions(Tables& tables, ThunkCopies& thunks, DroppedInputs& dropped_inputs, Positions& positions)
+      : tables_(tables), thunks_(thunks), dropped_inputs_(dropped_inputs), positions_(positions) {}
 
   void start_packet() { twins_.clear(); }
   // As in Directory, but a doomed address stands for its twin. See Note [Doomed garbage].
@@ -57,6 +60,8 @@ class Mentions {
   Value route_below(const Placeholder& record, Value object, Place place);
 
   Tables& tables_;
+  ThunkCopies& thunks_;
+  DroppedInputs& dropped_inputs_;
   Positions& positions_;
   absl::flat_hash_map<Address, Entry> twins_;
 };

@@ -51,12 +51,12 @@ bool is_tiny(Value value) {
 
 Packer::Result Packer::pack(const Plan& plan, std::span<const Value> roots, std::span<const Address> extras) {
   plan_ = plan;
-  tables_.trees.name();
-  tables_.branches.start_packet();
+  copying_.trees.name();
+  copying_.branches.start_packet();
   lent_.clear();
   along_.clear();
   last_variables_ = {};
-  cuts_ = regions_ = 0;
+  cuts_ = region_mentions_ = 0;
   estimate_steps_ = kEstimateSteps;
   set_limits(roots);
   may_grow_ = plan_.roots == Plan::Roots::Values && plan_.whole_bytes == 0 &&
@@ -140,7 +140,7 @@ void Packer::set_limits(std::span<const Value> roots) {
            measure_.fits(roots, plan_.reader, scope, plan_.whole_bytes);
   };
   const bool fits_as_it_is = fits(Measure::Scope::All);
-  const uint64_t declared = tables_.regions.declared();
+  const uint64_t declared = regions_.declared();
   const bool is_strict = !fits_as_it_is && cut_heads(roots);
   if (fixed_bytes != 0) return;
   // A placeholder in a head would keep all that leads to it out of later regions.
@@ -152,7 +152,7 @@ void Packer::set_limits(std::span<const Value> roots) {
   if (plan_.whole_bytes == 0 || is_strict) return;
   // The measure leaves out addresses.
   const size_t whole_limit = 4 * plan_.whole_bytes;
-  if (fits_as_it_is || (tables_.regions.declared() != declared && fits(Measure::Scope::All))) {
+  if (fits_as_it_is || (regions_.declared() != declared && fits(Measure::Scope::All))) {
     limit_ = private_limit_ = whole_limit;
     plan_.order = Order::DepthFirst;
   } else if (fits(Measure::Scope::Private)) {
@@ -231,8 +231,8 @@ void Packer::put_extras(std::span<const Address> extras) {
     plan_.resends = resends;
     if (plan_.skips(directory, entry)) continue;
     const Value value = look(tables_.machine, directory.value(entry));
-    if (value.is_evaluated() ? tables_.is_regrown(value, plan_.reader)
-                             : !tables_.thunks.suits(value, value.header(), plan_.reader))
+    if (value.is_evaluated() ? copying_.is_regrown(value, plan_.reader)
+                             : !copying_.thunks.suits(value, value.header(), plan_.reader))
       continue;
     if (result_.has_loans && is_vast(value)) continue;
     plan_.resends =
@@ -250,7 +250,7 @@ void Packer::put_extras(std::span<const Address> extras) {
 
 inline void Packer::put(Value value, Place place) {
   value = look(tables_.machine, place.is_root ? value : follow_selectors(value));
-  if (Reference::is(value)) value = look(tables_.machine, tables_.regions.see_through(value));
+  if (Reference::is(value)) value = look(tables_.machine, regions_.see_through(value));
   if (is_leaf(value)) return writer_.put_leaf(value);
   if (!place.is_root && must_stay_along(value, place.parent)) return put_digits(value);
   if (try_region(value, place)) return;
@@ -259,7 +259,7 @@ inline void Packer::put(Value value, Place place) {
 }
 
 bool Packer::is_headless(Value value) {
-  const Origin origin = tables_.regions.origins().find(value);
+  const Origin origin = regions_.origins().find(value);
   return origin && origin.piece == piece::kRoot && origin.region->is_headless;
 }
 
@@ -271,14 +271,14 @@ bool Packer::try_region(Value value, Place place) {
                                  (!place.is_root || value.kind() >= Kind::Array || is_headless(value))
                            : Reference::is(value);
   // Many regions in one packet are probably the results of many nodes.
-  const Relaying relaying = regions_ >= kMaxRelayedRegions                  ? Relaying::Never
+  const Relaying relaying = region_mentions_ >= kMaxRelayedRegions          ? Relaying::Never
                             : plan_.is_relay                                ? Relaying::Always
                             : tables_.parent != kNoPeer && !plan_.is_result ? Relaying::IfCommon
                                                                             : Relaying::Never;
   const std::optional<RegionMention> mention =
-      may_be_in_region ? mention_region(tables_, value, plan_.reader, relaying) : std::nullopt;
+      may_be_in_region ? mention_region(tables_, regions_, value, plan_.reader, relaying) : std::nullopt;
   if (!mention) return false;
-  ++regions_;
+  ++region_mentions_;
   // It leaves the budget for what is near.
   const size_t before = writer_.size();
   writer_.put_region(*mention);
@@ -332,7 +332,7 @@ void Packer::put_evaluated(Value value, Place place) {
   const bool fits =
       !is_part && header.kind() != Kind::Bytes &&
       ((!place.is_aside && has_room(header.pointer_count(), is_private)) || along_.contains(value.bits)) &&
-      !tables_.arrays.is_lazy(value, plan_.reader) && writer_.admit(digit_bytes(value, header));
+      !copying_.arrays.is_lazy(value, plan_.reader) && writer_.admit(digit_bytes(value, header));
   if (fits && (!is_known || plan_.resends || (plan_.reader != kSelf && is_tiny(value))))
     return put_copy(value, entry, note);
   if (is_known) return put_known(value, entry);
@@ -379,7 +379,7 @@ void Packer::put_unevaluated(Value value, Place place) {
   // So one of a kind that it has not kept is copied. One that it keeps is lent, or no later walk would find
   // it.
   const auto is_searched_once = [&](uint32_t code) {
-    return tables_.costs.verdict(code).grows_cheap_tree && tables_.placeholders.has_dropped_loan(code);
+    return copying_.costs.verdict(code).grows_cheap_tree && tables_.placeholders.has_dropped_loan(code);
   };
   const bool is_own = is_private && place.is_variable && !is_searched_once(tables_.code.of(header).number);
   if (is_thunk && !is_own && try_copy(value, header, entry, place)) return;
@@ -409,7 +409,7 @@ void Packer::put_unevaluated(Value value, Place place) {
 bool Packer::try_copy(Value thunk, Header header, Entry entry, Place place) {
   Directory& directory = tables_.directory;
   if (directory.has(entry, Flag::Settled) || (place.is_root && !plan_.copies_root) ||
-      !tables_.thunks.suits(thunk, header, plan_.reader))
+      !copying_.thunks.suits(thunk, header, plan_.reader))
     return false;
   if (!place.is_root && !plan_.resends && directory.has(entry, Flag::Repeated) &&
       directory.is_reader(entry, plan_.reader)) {
@@ -418,10 +418,10 @@ bool Packer::try_copy(Value thunk, Header header, Entry entry, Place place) {
   }
   if (!place.is_root && (place.is_aside || !has_room(0, place.is_private)) && !along_.contains(thunk.bits))
     return false;
-  const std::optional<Value> copy = tables_.thunks.send(entry, thunk, header, plan_.reader);
+  const std::optional<Value> copy = copying_.thunks.send(entry, thunk, header, plan_.reader);
   if (!copy) return false;
   if (tables_.links.peer(plan_.reader) == tables_.options.root)
-    tables_.thunks.is_closed(copy->pointers(), plan_.reader, &along_);
+    copying_.thunks.is_closed(copy->pointers(), plan_.reader, &along_);
   bring(entry);
   writer_.put_named(directory.address(entry), *copy, op::kCopy);
   walk_.push(*copy, 0, header.pointer_count(), 0);
@@ -431,7 +431,7 @@ bool Packer::try_copy(Value thunk, Header header, Entry entry, Place place) {
 // See Note [Tree recipes].
 bool Packer::try_recipe(Value tree, Entry entry, Place place) {
   Directory& directory = tables_.directory;
-  if (!tables_.trees.has(directory.address(entry)) || plan_.reader == kSelf ||
+  if (!copying_.trees.has(directory.address(entry)) || plan_.reader == kSelf ||
       tables_.links.peer(plan_.reader) == tables_.options.root || (place.is_root && !plan_.takes_recipe))
     return false;
   directory.set(entry, Flag::Shared);
@@ -439,11 +439,11 @@ bool Packer::try_recipe(Value tree, Entry entry, Place place) {
     put_known(tree, entry);
     return true;
   }
-  if (tables_.trees.is_unjudged(directory.address(entry))) {
+  if (copying_.trees.is_unjudged(directory.address(entry))) {
     if (!place.is_root) put_reference(entry);
     return !place.is_root;
   }
-  const Value recipe = tables_.trees.send(entry, plan_.reader);
+  const Value recipe = copying_.trees.send(entry, plan_.reader);
   bring(entry);
   writer_.put_named(directory.address(entry), recipe, op::kRecipe);
   walk_.push(recipe, 0, recipe.header().pointer_count(), 0);
@@ -453,7 +453,8 @@ bool Packer::try_recipe(Value tree, Entry entry, Place place) {
 // See Note [Branches].
 bool Packer::try_branch(Value variable, Value thunk) {
   if (!lent_.contains(thunk.bits)) return false;
-  const std::optional<Branches::Name> name = tables_.branches.find(variable, tables_.code.of(thunk.header()));
+  const std::optional<Branches::Name> name =
+      copying_.branches.find(variable, tables_.code.of(thunk.header()));
   if (!name) return false;
   ByteWriter head;
   head.byte(op::kBranch);
@@ -464,7 +465,7 @@ bool Packer::try_branch(Value variable, Value thunk) {
 }
 
 bool Packer::try_lazy_array(Value array, Entry entry) {
-  const std::optional<LazyArrays::Image> image = tables_.arrays.send(entry, plan_.reader);
+  const std::optional<LazyArrays::Image> image = copying_.arrays.send(entry, plan_.reader);
   if (!image) return false;
   bring(entry);
   writer_.put_named(tables_.directory.address(entry), array, op::kLazyArray);
@@ -528,7 +529,7 @@ bool Packer::try_lend(Value thunk, Entry entry, bool is_spark) {
   record.code = tables_.code.of(header).number;
   if (is_spark) {
     tables_.placeholders.open_request(record, plan_.reader);
-    tables_.note_spark(header);
+    copying_.note_spark(header);
     result_.sparks.back() = Placeholders::id(record);
   } else {
     tables_.placeholders.set_hold(record, plan_.reader, address);
@@ -539,7 +540,7 @@ bool Packer::try_lend(Value thunk, Entry entry, bool is_spark) {
   tables_.directory.bind(address, record.remote);
   result_.has_loans = true;
   // The tree may need a twin of a thunk that has copies.
-  if (tables_.branches.are_possible() && !tables_.directory.has(entry, Flag::Repeated))
+  if (copying_.branches.are_possible() && !tables_.directory.has(entry, Flag::Repeated))
     lent_.insert(recipe.bits);
   writer_.put_named(address, recipe);
   walk_.push(recipe, 0, header.pointer_count(), is_spark ? private_variables(recipe) : kAllPrivate);

@@ -21,9 +21,11 @@
 #include "graph/codec/packets/measure.h"
 #include "graph/codec/packets/packet_writer.h"
 #include "graph/codec/regions/heads.h"
+#include "graph/codec/regions/regions.h"
 #include "graph/codec/size_estimate.h"
 #include "graph/codec/walk.h"
-#include "graph/tables.h"
+#include "graph/hints/copies/copying.h"
+#include "graph/names/tables.h"
 
 namespace lazuli::graph {
 
@@ -86,7 +88,8 @@ class Packer {
     bool has_feeds = false;  // Sparks that went along with their consumers.
   };
 
-  explicit Packer(Tables& tables) : tables_(tables), writer_(tables.links, tables.code) {}
+  Packer(Tables& tables, Regions& regions, Copying& copying)
+      : tables_(tables), regions_(regions), copying_(copying), writer_(tables.links, tables.code) {}
 
   // Those of `extras` that are evaluated are added while the budget lasts.
   Result pack(const Plan& plan, std::span<const Value> roots, std::span<const Address> extras = {});
@@ -134,9 +137,11 @@ class Packer {
   }
 
   Tables& tables_;
+  Regions& regions_;
+  Copying& copying_;
   PacketWriter writer_;
-  Measure measure_{tables_};
-  Heads heads_{tables_};
+  Measure measure_{tables_, regions_.origins()};
+  Heads heads_{tables_, regions_, copying_.trees};
   SizeEstimate estimate_;
   size_t estimate_steps_ = 0;
   Plan plan_;
@@ -153,8 +158,8 @@ class Packer {
   absl::flat_hash_set<uint64_t> along_;  // What the root's copies of thunks reach. No cut may leave it out.
   std::vector<Value> known_;
   std::vector<Address> known_thunks_;
-  size_t cuts_ = 0;     // Evaluated objects that found no room, outside large arrays.
-  size_t regions_ = 0;  // Mentions of them.
+  size_t cuts_ = 0;  // Evaluated objects that found no room, outside large arrays.
+  size_t region_mentions_ = 0;
   std::array<Value, 16> last_variables_;
   std::vector<Entry> brought_;
   bool names_bulk_ = false;  // It calls something known that is still on its way.

@@ -60,15 +60,15 @@ void Unpacker::unpack(ByteReader& in, PeerId sender, Value route) {
   while (in.byte() != 0) read_extra();
   read_names();
   for (const auto& [array, address, entry, image] : lazy_arrays_)
-    tables_.arrays.receive(array, address, entry, image, sender);
-  for (const auto& [thunk, address] : recipes_) tables_.trees.receive(thunk, address, sender);
-  for (const auto& [name, stand_in] : branches_) tables_.branches.take(name, stand_in);
+    copying_.arrays.receive(array, address, entry, image, sender);
+  for (const auto& [thunk, address] : recipes_) copying_.trees.receive(thunk, address, sender);
+  for (const auto& [name, stand_in] : branches_) copying_.branches.take(name, stand_in);
   // So many whole regions are likely to be the shards of all the sparks.
   const auto is_root = [](const Lead& lead) { return lead.piece == piece::kRoot; };
   if (!has_sparks_ ||
       std::cmp_greater(std::ranges::count_if(leads_, is_root), kInputsPerSpark * roots_.size()))
     std::erase_if(leads_, is_root);
-  tables_.regions.note_leads(leads_);
+  regions_.note_leads(leads_);
   if (number != 0) tables_.links.add(sender, Item::Acknowledge).varint(number);
 }
 
@@ -256,7 +256,8 @@ Value Unpacker::read(Place place) {
 
 Value Unpacker::read_region(Place place) {
   const RegionMention mention = reader_.read_region(*in_);
-  const Value value = take_mention(tables_, mention, sender_, positions_.route_to(place.parent, place.field));
+  const Value value =
+      take_mention(tables_, regions_, mention, sender_, positions_.route_to(place.parent, place.field));
   if (value.is_evaluated()) mentions_.note_sighting(value, place);
   yield_.is_partial = yield_.is_partial || mention.label.address.origin == sender_;
   if (!value.is_evaluated()) leads_.push_back({mention.label.address, mention.piece, mention.span});
@@ -344,7 +345,7 @@ Value Unpacker::read_branch(Place place) {
   positions_.set_route(position, {});
   const Entry entry = mentions_.take_reference({tree.address, sender_, sender_, true}, {position}).entry;
   Branches::Name name{entry, std::move(path)};
-  const Value stand_in = tables_.branches.stand_in(name);
+  const Value stand_in = copying_.branches.stand_in(name);
   branches_.emplace_back(std::move(name), stand_in);
   return stand_in;
 }
@@ -389,7 +390,7 @@ Value Unpacker::read_reference(uint8_t op, Place place) {
     yield_.is_partial = yield_.is_partial || (source == sender_ && !is_known);
   }
   const Value value = tables_.directory.value(entry);
-  if (has_sparks_ && !tables_.trees.has(address) &&
+  if (has_sparks_ && !copying_.trees.has(address) &&
       (is_known || (!value.is_immediate() && value.is_evaluated())))
     tables_.directory.cache(entry);
   return value;

@@ -9,9 +9,11 @@
 #include "base/bytes.h"
 #include "graph/codec/packets/mentions.h"
 #include "graph/codec/packets/packet_reader.h"
+#include "graph/codec/regions/regions.h"
 #include "graph/codec/walk.h"
+#include "graph/hints/copies/copying.h"
+#include "graph/names/tables.h"
 #include "graph/repair/positions.h"
-#include "graph/tables.h"
 
 namespace lazuli::graph {
 
@@ -26,7 +28,12 @@ class Unpacker {
     int64_t surplus = 0;
   };
 
-  explicit Unpacker(Tables& tables) : tables_(tables), positions_(tables.routes, tables.code) {}
+  Unpacker(Tables& tables, Regions& regions, Copying& copying, DroppedInputs& dropped_inputs)
+      : tables_(tables),
+        regions_(regions),
+        copying_(copying),
+        positions_(tables.routes, tables.code),
+        mentions_(tables, copying.thunks, dropped_inputs, positions_) {}
 
   // What each returns lasts until the next call or collection. On malformed input each throws Error, and
   // leaves what it could not read as lost.
@@ -65,6 +72,8 @@ class Unpacker {
   void keep_borrowed(Entry entry, bool is_root);
 
   Tables& tables_;
+  Regions& regions_;
+  Copying& copying_;
   ByteReader* in_ = nullptr;
   size_t packet_bytes_ = 0;
   PeerId sender_ = kNoPeer;
@@ -74,7 +83,7 @@ class Unpacker {
   Walk walk_;  // A frame's note is twice its object's position, plus 1 on the spine.
   Scratch<Value> numbered_;
   Positions positions_;
-  Mentions mentions_{tables_, positions_};
+  Mentions mentions_;
   std::vector<Value> roots_;
   std::vector<std::tuple<Value, Address, Entry, LazyArrays::Image>> lazy_arrays_;
   std::vector<std::pair<Value, Address>> recipes_;

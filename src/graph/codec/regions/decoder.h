@@ -12,8 +12,8 @@
 #include "graph/codec/regions/reference.h"
 #include "graph/codec/regions/region.h"
 #include "graph/names/code_table.h"
+#include "graph/names/routes.h"
 #include "graph/names/scratch.h"
-#include "graph/repair/routes.h"
 #include "heap/heap.h"
 
 namespace lazuli::graph {

@@ -11,7 +11,7 @@
 
 namespace lazuli::graph {
 
-struct Tables;
+class Regions;
 
 struct PieceName {
   PeerId home = kNoPeer;  // kNoPeer if only the route is left.
@@ -21,9 +21,10 @@ struct PieceName {
 };
 
 // What a reference stands for, if its piece is here. Further references may lie below that.
-std::optional<Value> local_value(Tables& tables, Value reference);
-PieceName name_of(Tables& tables, Value reference);
+std::optional<Value> local_value(Regions& regions, Value reference);
+PieceName name_of(Regions& regions, Value reference);
 // Shows what every name that another node may have for a piece of this node's regions stands for.
-void for_each_piece(Tables& tables, const std::function<void(uint64_t region, uint64_t piece, Value)>& visit);
+void for_each_piece(Regions& regions,
+                    const std::function<void(uint64_t region, uint64_t piece, Value)>& visit);
 
 }  // namespace lazuli::graph

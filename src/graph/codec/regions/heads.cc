@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "graph/codec/packet.h"
 #include "graph/codec/regions/directories.h"
 
 namespace lazuli::graph {
@@ -126,9 +127,8 @@ void Heads::cut_variables(Value closure, size_t least_words, int depth) {
 
 Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
   const Header header = value.header().unmarked();
-  if (is_far(header) || tables_.has_recipe(value)) return Verdict::Lazy;
-  if (const Origin origin =
-          Origins::may_have(value.header()) ? tables_.regions.origins().find(value) : Origin{})
+  if (is_far(header) || trees_.has_recipe(value)) return Verdict::Lazy;
+  if (const Origin origin = Origins::may_have(value.header()) ? regions_.origins().find(value) : Origin{})
     return origin.region->is_declined ? Verdict::Lazy : Verdict::Large;
   Looks& looks = looks_[place.family];
   const bool is_familiar = use_ == Use::Result && looks.is_familiar();
@@ -153,14 +153,13 @@ Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
     if (!is_familiar || looks.is_directory)
       looks.is_directory =
           place.column == kNoColumn && !is_trie_node(value, place.above) && is_directory(value);
-    const Origin origin =
-        Origins::can_have(value)
-            ? tables_.regions.declare(value, place.family, estimate_.bytes_behind(value, steps), place.column,
-                                      looks.is_directory)
-            : Origin{};
+    const Origin origin = Origins::can_have(value)
+                              ? regions_.declare(value, place.family, estimate_.bytes_behind(value, steps),
+                                                 place.column, looks.is_directory)
+                              : Origin{};
     if (!origin) return Verdict::Lazy;
     origin.region->is_headless = is_whole;
-    if (use_ == Use::Result) tables_.regions.note_result(*origin.region);
+    if (use_ == Use::Result) regions_.note_result(*origin.region);
   }
   for (size_t i = 0; is_head && i < header.pointers(); ++i) {
     const Value part = look(tables_.machine, follow_selectors(value.pointer(i)));
@@ -215,8 +214,7 @@ Heads::Verdict Heads::probe(Value value, size_t least_words, bool is_familiar) {
   for (size_t steps = 0; !pending_.empty() && (words < least_words || steps < least_steps); ++steps) {
     Value object = pending_.back();
     pending_.pop_back();
-    if (!object.is_evaluated())
-      object = tables_.regions.see_through(Tripwire::past(follow_selectors(object)));
+    if (!object.is_evaluated()) object = regions_.see_through(Tripwire::past(follow_selectors(object)));
     if (object.is_immediate()) continue;
     // If one that a packet has left made this look lazy, packets would cut it too, and leave more.
     const Placeholder* record = tables_.placeholders.of(object);
@@ -230,7 +228,7 @@ Heads::Verdict Heads::probe(Value value, size_t least_words, bool is_familiar) {
       if (may_be_outbox && kStepsPerHole * ++holes <= steps) continue;
       return Verdict::Lazy;
     }
-    if (!object.is_evaluated() || (Origins::may_have(header) && tables_.regions.origins().find(object))) {
+    if (!object.is_evaluated() || (Origins::may_have(header) && regions_.origins().find(object))) {
       words += kMentionWords;
       continue;
     }

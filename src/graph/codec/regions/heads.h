@@ -12,8 +12,10 @@
 
 #include <vector>
 
+#include "graph/codec/regions/regions.h"
 #include "graph/codec/size_estimate.h"
-#include "graph/tables.h"
+#include "graph/hints/copies/tree_recipes.h"
+#include "graph/names/tables.h"
 
 namespace lazuli::graph {
 
@@ -22,7 +24,8 @@ class Heads {
   enum class Use : uint8_t { Result, Fetched, Input };
   enum class Verdict : uint8_t { Small, Lazy, Large };
 
-  explicit Heads(Tables& tables) : tables_(tables) {}
+  Heads(Tables& tables, Regions& regions, TreeRecipes& trees)
+      : tables_(tables), regions_(regions), trees_(trees) {}
 
   // Parts that would take about `least_bytes` in a packet, or more, become regions. For Use::Input the value
   // is a thunk, and for Use::Result `code` is the number of the spark's. Returns whether the value is as
@@ -58,6 +61,8 @@ class Heads {
   Verdict probe(Value value, size_t least_words, bool is_familiar = false);
 
   Tables& tables_;
+  Regions& regions_;
+  TreeRecipes& trees_;
   SizeEstimate estimate_;
   absl::node_hash_map<uint32_t, Looks> looks_;  // By family.
   Use use_ = Use::Result;

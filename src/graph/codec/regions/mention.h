@@ -11,6 +11,7 @@
 
 namespace lazuli::graph {
 
+class Regions;
 struct Tables;
 
 struct RegionMention {
@@ -26,12 +27,14 @@ enum class Relaying : uint8_t { Never, IfCommon, Always };
 
 // For a reference, or an evaluated object that is no immediate. It takes the reader's hold. Gives nothing if
 // the value is no part of a region that the reader could get.
-std::optional<RegionMention> mention_region(Tables& tables, Value value, PeerId reader, Relaying relaying);
+std::optional<RegionMention> mention_region(Tables& tables, Regions& regions, Value value, PeerId reader,
+                                            Relaying relaying);
 // Gives the object if this node has it, and otherwise a reference, whose route goes on with `route`. It reads
 // no field of an ordinary object.
-Value take_mention(Tables& tables, const RegionMention& mention, PeerId sender, Value route);
+Value take_mention(Tables& tables, Regions& regions, const RegionMention& mention, PeerId sender,
+                   Value route);
 // A mention cannot replace a doomed hold if the sender's might lead back to this node. It is then kept as a
 // second one, until the wave's outcome is known. See Note [Doomed garbage].
-void settle_second_holds(Tables& tables, bool are_first_dropped);
+void settle_second_holds(Tables& tables, Regions& regions, bool are_first_dropped);
 
 }  // namespace lazuli::graph

@@ -7,7 +7,7 @@
 
 #include "base/freed_pages.h"
 #include "graph/codec/regions/decoder.h"
-#include "graph/tables.h"
+#include "graph/names/tables.h"
 
 namespace lazuli::graph {
 namespace {

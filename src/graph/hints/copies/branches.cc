@@ -4,8 +4,8 @@
 #include <bit>
 #include <ranges>
 
+#include "graph/names/tables.h"
 #include "graph/repair/paths.h"
-#include "graph/tables.h"
 
 namespace lazuli::graph {
 namespace {
@@ -19,7 +19,7 @@ bool is_cell(Value value) {
 
 }  // namespace
 
-bool Branches::are_possible() const { return has_placeholders_ || !tables_.trees.is_empty(); }
+bool Branches::are_possible() const { return has_placeholders_ || !trees_.is_empty(); }
 
 void Branches::start_packet() {
   is_searched_.reset();
@@ -37,7 +37,7 @@ void Branches::search() {
     visits_.push_back({object, static_cast<uint32_t>(parent), static_cast<uint32_t>(field)});
     return true;
   };
-  for (const Entry tree : tables_.trees.entries()) see(tables_.directory.value(tree), visits_.size(), tree);
+  for (const Entry tree : trees_.entries()) see(tables_.directory.value(tree), visits_.size(), tree);
   for (size_t next = 0; next < visits_.size() && visits_.size() < kTopObjects; ++next) {
     const Value object = visits_[next].object;
     if (!object.is_evaluated() || !object.header().has_marks()) continue;
@@ -57,7 +57,7 @@ std::optional<Branches::Name> Branches::find(Value variable, CodeTable::Code& co
     const Entry tree = anchor ? tables_.directory.find(anchor->address) : kNoEntry;
     return tree == kNoEntry ? std::nullopt : std::optional(Name{tree, std::move(anchor->path)});
   }
-  if (tables_.trees.is_empty()) return std::nullopt;
+  if (trees_.is_empty()) return std::nullopt;
   // Loans that take no branches are searched for ever more rarely.
   if (!is_searched_) {
     is_searched_ = code.takes_branches || std::has_single_bit(++code.loans_without_branches);

@@ -15,6 +15,7 @@
 #include <optional>
 #include <vector>
 
+#include "graph/hints/copies/tree_recipes.h"
 #include "graph/names/code_table.h"
 #include "graph/names/directory.h"
 
@@ -29,7 +30,7 @@ class Branches {
     Path path;
   };
 
-  explicit Branches(Tables& tables) : tables_(tables) {}
+  Branches(Tables& tables, TreeRecipes& trees) : tables_(tables), trees_(trees) {}
 
   [[nodiscard]] bool are_possible() const;
   // Forgets the last search, since objects may have moved.
@@ -52,6 +53,7 @@ class Branches {
   void search();
 
   Tables& tables_;
+  TreeRecipes& trees_;
   bool has_placeholders_ = false;
   std::optional<bool> is_searched_;  // Decided for each packet.
   std::vector<Visit> visits_;

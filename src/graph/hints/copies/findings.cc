@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "graph/codec/packet.h"
-#include "graph/tables.h"
+#include "graph/names/tables.h"
 #include "memo/audit.h"
 #include "policy/pushing.h"
 
@@ -39,8 +39,10 @@ bool are_alike(Value first, Value second) {
 
 }  // namespace
 
-Findings::Findings(Tables& tables)
+Findings::Findings(Tables& tables, Costs& costs, TreeRecipes& trees)
     : tables_(tables),
+      costs_(costs),
+      trees_(trees),
       budget_{memo::Budget::bytes_beside(0, tables.heap.limit_bytes())},
       table_(budget_, WriteOnceTable::Marks::kClaims, tables.options.self.incarnation.low),
       values_(tables.heap, table_),
@@ -221,7 +223,7 @@ void Findings::name_keyless(std::vector<Value> objects) {
 
 Time Findings::step(Time now) {
   take_new_names();
-  if (now >= choose_at_ && !(shared_.empty() && tables_.trees.is_empty() && codes_ == Codes{})) {
+  if (now >= choose_at_ && !(shared_.empty() && trees_.is_empty() && codes_ == Codes{})) {
     choose_at_ = now + kChoosingInterval;
     for (Finder& finder : finders_) name_keyless(std::exchange(finder.keyless, {}));
     choose_codes();
@@ -237,13 +239,13 @@ Time Findings::step(Time now) {
 
 // The dearest of the codes that other nodes have too, or grow.
 void Findings::choose_codes() {
-  Costs& costs = tables_.costs;
+  Costs& costs = costs_;
   absl::btree_set<CodeNumber> all = shared_;
   const auto add_family = [&](CodeNumber code) {
     std::ranges::copy(costs.family(code), std::inserter(all, all.end()));
   };
   std::ranges::for_each(shared_, add_family);
-  for (const TreeRecipes::Sent& tree : tables_.trees.sent()) {
+  for (const TreeRecipes::Sent& tree : trees_.sent()) {
     add_family(tables_.code.of(tree.recipe.header()).number);
     if (const Value top = follow(tree.value); !is_leaf(top) && names_.find(top) == nullptr)
       name(top, tree.address);

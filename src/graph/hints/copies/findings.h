@@ -25,6 +25,7 @@
 #include "base/spin_lock.h"
 #include "graph/hints/copies/costs.h"
 #include "graph/hints/copies/thunk_keys.h"
+#include "graph/hints/copies/tree_recipes.h"
 #include "graph/hints/entries/entry_exchange.h"
 #include "graph/hints/entries/entry_values.h"
 #include "graph/names/address.h"
@@ -38,7 +39,7 @@ class Findings : private machine::Interceptor, private heap::Roots {
  public:
   static constexpr uint8_t kWaitSubkind = 5;
 
-  explicit Findings(Tables& tables);
+  Findings(Tables& tables, Costs& costs, TreeRecipes& trees);
   ~Findings() override;
 
   // Other nodes have thunks of this code too.
@@ -90,6 +91,8 @@ class Findings : private machine::Interceptor, private heap::Roots {
   void choose_codes();
 
   Tables& tables_;
+  Costs& costs_;
+  TreeRecipes& trees_;
   memo::Budget budget_;
   WriteOnceTable table_;
   EntryValues values_;

@@ -4,13 +4,14 @@
 
 namespace lazuli::graph {
 
-GrownNames::GrownNames(Tables& tables, Value wanted, int64_t most_objects) : tables_(tables) {
+GrownNames::GrownNames(Tables& tables, ThunkCopies& thunks, Value wanted, int64_t most_objects)
+    : tables_(tables), thunks_(thunks) {
   absl::flat_hash_set<uint64_t> seen;
   const auto is_new_structure = [&](Value value) {
     return value.is_evaluated() && !value.is_immediate() && value.header().pointer_count() > 0 &&
            seen.insert(value.bits).second;
   };
-  tables_.thunks.for_each([&](const ThunkCopies::Copy& copy) {
+  thunks_.for_each([&](const ThunkCopies::Copy& copy) {
     if (std::ssize(copies_) > most_objects || !is_new_structure(follow(copy.value))) return;
     visits_.push_back({follow(copy.value), static_cast<uint32_t>(copies_.size()), 0});
     copies_.push_back(copy);

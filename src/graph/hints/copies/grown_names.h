@@ -11,8 +11,9 @@
 #include <optional>
 #include <vector>
 
+#include "graph/hints/copies/thunk_copies.h"
+#include "graph/names/tables.h"
 #include "graph/repair/paths.h"
-#include "graph/tables.h"
 
 namespace lazuli::graph {
 
@@ -24,7 +25,7 @@ class GrownNames {
   };
 
   // Goes breadth-first, until it meets `wanted` or has visited so many objects.
-  GrownNames(Tables& tables, Value wanted, int64_t most_objects);
+  GrownNames(Tables& tables, ThunkCopies& thunks, Value wanted, int64_t most_objects);
 
   // Of the objects on its paths.
   [[nodiscard]] std::vector<heap::Handle> handles() const;
@@ -43,6 +44,7 @@ class GrownNames {
   };
 
   Tables& tables_;
+  ThunkCopies& thunks_;
   std::vector<ThunkCopies::Copy> copies_;  // Their values are the first visits.
   std::vector<Visit> visits_;
   absl::flat_hash_map<uint64_t, Visit> blackholes_;

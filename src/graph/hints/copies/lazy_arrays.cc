@@ -6,8 +6,9 @@
 #include <array>
 
 #include "code/snapshot.h"
+#include "graph/codec/packet.h"
 #include "graph/hints/entries/entry_values.h"
-#include "graph/tables.h"
+#include "graph/names/tables.h"
 
 namespace lazuli::graph {
 namespace {
@@ -57,8 +58,8 @@ struct Progression {
   }
 };
 
-const Costs::Verdict& verdict_on(Tables& tables, Header code) {
-  return tables.costs.verdict(tables.code.of(code).number);
+const Costs::Verdict& verdict_on(Tables& tables, Costs& costs, Header code) {
+  return costs.verdict(tables.code.of(code).number);
 }
 
 [[noreturn]] void malformed() { throw Error("malformed graph message: a bad lazy array"); }
@@ -66,7 +67,8 @@ const Costs::Verdict& verdict_on(Tables& tables, Header code) {
 // Writes elements, each thunk by how it differs from the one before.
 class ElementWriter {
  public:
-  ElementWriter(Tables& tables, ByteWriter& out) : tables_(tables), out_(out) {}
+  ElementWriter(Tables& tables, Costs& costs, Findings& findings, ByteWriter& out)
+      : tables_(tables), costs_(costs), findings_(findings), out_(out) {}
 
   // Returns false if it is neither a small value nor a thunk that may be copied.
   bool write(Value element) {
@@ -76,7 +78,7 @@ class ElementWriter {
     }
     const Header header = element.header();
     const bool is_new_code = header != thunks_.header;
-    if (is_new_code && (header.kind() != Kind::Thunk || !verdict_on(tables_, header).is_repeatable()))
+    if (is_new_code && (header.kind() != Kind::Thunk || !verdict_on(tables_, costs_, header).is_repeatable()))
       return false;
     if (!copy_fields(element, header, words_.data())) return false;
     // Variables are told apart by their objects, and one failure may stand for many values.
@@ -95,7 +97,7 @@ class ElementWriter {
     out_.byte(is_new_code ? kNewCode : kThunk);
     if (is_new_code) {
       out_.varint(tables_.code.of(header).number);
-      tables_.findings.note_shared(tables_.code.of(header).number);
+      findings_.note_shared(tables_.code.of(header).number);
       thunks_.restart(header);
     }
     for (size_t i = 0; i < thunks_.count(); ++i) {
@@ -128,6 +130,8 @@ class ElementWriter {
   }
 
   Tables& tables_;
+  Costs& costs_;
+  Findings& findings_;
   ByteWriter& out_;
   Words words_{};
   Progression thunks_;
@@ -137,8 +141,14 @@ class ElementWriter {
 
 class ElementReader {
  public:
-  ElementReader(Tables& tables, ByteReader& in, Value variables)
-      : tables_(tables), in_(in), variables_(variables) {}
+  ElementReader(Tables& tables, Costs& costs, Sampler& sampler, Findings& findings, ByteReader& in,
+                Value variables)
+      : tables_(tables),
+        costs_(costs),
+        sampler_(sampler),
+        findings_(findings),
+        in_(in),
+        variables_(variables) {}
 
   Value read() {
     if (run_ > 0) {
@@ -184,8 +194,8 @@ class ElementReader {
   void read_code() {
     const CodeTable::Code& code = tables_.code.at(in_.varint());
     thunks_.restart(code.header);
-    if (tables_.costs.vouch(code.number)) tables_.sampler.renew_credit();
-    tables_.findings.note_shared(code.number);
+    if (costs_.vouch(code.number)) sampler_.renew_credit();
+    findings_.note_shared(code.number);
   }
 
   uint64_t read_variable(uint64_t last) {
@@ -198,6 +208,9 @@ class ElementReader {
   }
 
   Tables& tables_;
+  Costs& costs_;
+  Sampler& sampler_;
+  Findings& findings_;
   ByteReader& in_;
   Value variables_;
   Progression thunks_;
@@ -248,17 +261,18 @@ bool LazyArrays::has_thunk(Value object, const Test& test) {
 
 bool LazyArrays::is_lazy(Value object, PeerId reader) {
   return reader != kSelf && has_thunk(object, [&](Header header) {
-           const Costs::Verdict& verdict = verdict_on(tables_, header);
+           const Costs::Verdict& verdict = verdict_on(tables_, costs_, header);
            return !verdict.is_family_judged || verdict.is_repeatable();
          });
 }
 
 bool LazyArrays::is_unjudged(Value object) {
-  return has_thunk(object, [&](Header header) { return !verdict_on(tables_, header).is_judged; });
+  return has_thunk(object, [&](Header header) { return !verdict_on(tables_, costs_, header).is_judged; });
 }
 
 bool LazyArrays::is_ready(Value object) {
-  return has_thunk(object, [&](Header header) { return verdict_on(tables_, header).is_repeatable(); });
+  return has_thunk(object,
+                   [&](Header header) { return verdict_on(tables_, costs_, header).is_repeatable(); });
 }
 
 std::optional<LazyArrays::Image> LazyArrays::send(Entry entry, PeerId reader) {
@@ -267,7 +281,7 @@ std::optional<LazyArrays::Image> LazyArrays::send(Entry entry, PeerId reader) {
 
   Image image;
   scratch_.clear();
-  ElementWriter writer(tables_, scratch_);
+  ElementWriter writer(tables_, costs_, findings_, scratch_);
   const std::span<Value> elements = array.pointers();
   for (uint32_t index = 0; index < elements.size(); ++index) {
     if (writer.write(follow(elements[index]))) continue;
@@ -275,11 +289,10 @@ std::optional<LazyArrays::Image> LazyArrays::send(Entry entry, PeerId reader) {
     ++image.gaps.back().second;
   }
   writer.end_run();
-  if (tables_.links.peer(reader) == tables_.options.root &&
-      !tables_.thunks.is_closed(writer.variables, reader))
+  if (tables_.links.peer(reader) == tables_.options.root && !thunks_.is_closed(writer.variables, reader))
     return std::nullopt;
   tables_.holds.add(reader, entry);
-  image.names = tables_.findings.names_of(writer.variables);
+  image.names = findings_.names_of(writer.variables);
   image.bytes = scratch_.view();
   image.variables = tables_.heap.allocate(Header::make(Kind::Array, writer.variables.size()));
   std::ranges::copy(writer.variables, image.variables.pointers().begin());
@@ -288,10 +301,10 @@ std::optional<LazyArrays::Image> LazyArrays::send(Entry entry, PeerId reader) {
 
 void LazyArrays::receive(Value array, Address address, Entry entry, const Image& image, PeerId sender) {
   const bool is_new = tables_.directory.value(entry) == array;
-  tables_.thunks.keep({array, address, sender}, is_new);
+  thunks_.keep({array, address, sender}, is_new);
   if (!is_new) return;
   ByteReader in(image.bytes);
-  ElementReader reader(tables_, in, image.variables);
+  ElementReader reader(tables_, costs_, sampler_, findings_, in, image.variables);
   const std::span<Value> elements = array.pointers();
   size_t index = 0;
   const auto read_until = [&](size_t end) {
@@ -302,8 +315,7 @@ void LazyArrays::receive(Value array, Address address, Entry entry, const Image&
     index = end;
   }
   read_until(elements.size());
-  for (size_t i = 0; i < image.names.size(); ++i)
-    tables_.findings.name(image.variables.pointer(i), image.names[i]);
+  for (size_t i = 0; i < image.names.size(); ++i) findings_.name(image.variables.pointer(i), image.names[i]);
 }
 
 }  // namespace lazuli::graph

@@ -15,6 +15,9 @@
 #include <vector>
 
 #include "graph/hints/copies/costs.h"
+#include "graph/hints/copies/findings.h"
+#include "graph/hints/copies/sampler.h"
+#include "graph/hints/copies/thunk_copies.h"
 #include "graph/names/directory.h"
 #include "graph/names/links.h"
 #include "memo/digest.h"
@@ -39,7 +42,8 @@ class LazyArrays {
     static Image read(ByteReader& in, heap::Heap& heap, size_t length);
   };
 
-  explicit LazyArrays(Tables& tables) : tables_(tables) {}
+  LazyArrays(Tables& tables, Costs& costs, Sampler& sampler, Findings& findings, ThunkCopies& thunks)
+      : tables_(tables), costs_(costs), sampler_(sampler), findings_(findings), thunks_(thunks) {}
 
   // Whether it is a large array whose thunks are cheap, or may turn out to be. It should go only to whoever
   // asks for it, once they have been judged.
@@ -60,6 +64,10 @@ class LazyArrays {
   static bool has_thunk(Value object, const Test& test);
 
   Tables& tables_;
+  Costs& costs_;
+  Sampler& sampler_;
+  Findings& findings_;
+  ThunkCopies& thunks_;
   ByteWriter scratch_;
 };
 

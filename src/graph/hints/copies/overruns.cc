@@ -40,12 +40,17 @@ bool can_give_up(const machine::Task& task) {
 
 }  // namespace
 
-Overruns::Overruns(Tables& tables) : tables_(tables), patience_(tables.options.code.size()) {
+Overruns::Overruns(Tables& tables, Costs& costs, Sampler& sampler, ThunkCopies& thunks)
+    : tables_(tables),
+      costs_(costs),
+      sampler_(sampler),
+      thunks_(thunks),
+      patience_(tables.options.code.size()) {
   for (const Header header : tables.options.code) {
     if (header.is_thunk()) starts_.emplace_back(header.low(), tables.code.of(header).number);
   }
   std::ranges::sort(starts_);
-  tables_.sampler.set_onlooker(std::bind_front(&Overruns::look, this));
+  sampler_.set_onlooker(std::bind_front(&Overruns::look, this));
   tables_.heap.add_roots(this);
 }
 
@@ -57,11 +62,11 @@ std::optional<CodeNumber> Overruns::code_at(uint32_t return_address) const {
 }
 
 Duration Overruns::allowed_blame(CodeNumber code) const {
-  return std::max(kAllowedBlame, tables_.costs.is_repeated(code) ? Duration{} : patience_[code]);
+  return std::max(kAllowedBlame, costs_.is_repeated(code) ? Duration{} : patience_[code]);
 }
 
 void Overruns::look(machine::TaskId task, Duration worked) {
-  if (!tables_.costs.has_repeated()) return;
+  if (!costs_.has_repeated()) return;
   const std::scoped_lock lock(mutex_);
   count_duplicates();
   int strangers = 0;
@@ -69,13 +74,13 @@ void Overruns::look(machine::TaskId task, Duration worked) {
       machine::Stack::kInnerFrames, [&](Value thunk, uint32_t return_address) {
         const std::optional<CodeNumber> code = code_at(return_address);
         if (!code || !can_overrun(thunk)) return true;
-        const bool is_repeated = tables_.costs.is_repeated(*code);
+        const bool is_repeated = costs_.is_repeated(*code);
         if (!is_repeated && ++strangers > kMostStrangers) return true;
         const auto found = std::ranges::find(suspects_, thunk, &Suspect::thunk);
         const bool is_new = found == suspects_.end();
         Suspect& suspect = is_new ? suspects_.emplace_back(thunk, *code, 0ns, allowed_blame(*code)) : *found;
         if (is_repeated && suspect.stage == Stage::kOpen) {
-          if (!tables_.costs.is_pooled(*code)) blamed_ += worked;
+          if (!costs_.is_pooled(*code)) blamed_ += worked;
         }
         if (!is_new) suspect.blame += std::min(worked, kMostBlame);
         if (suspect.blame >= suspect.due) is_due_ = true;
@@ -120,7 +125,7 @@ void Overruns::examine(Suspect& suspect) {
   }
   const int64_t budget = suspect.blame / kBlamePerObject;
   const int64_t spare = spare_objects();
-  const GrownNames names(tables_, suspect.thunk, budget + spare);
+  const GrownNames names(tables_, thunks_, suspect.thunk, budget + spare);
   saved_since_ += std::clamp<int64_t>(names.objects_met() - budget, 0, spare) * kBlamePerObject;
   bool has_stopped = false;
   if (has_path(suspect.thunk, suspect.code, names)) {
@@ -150,13 +155,13 @@ Overruns::Origin Overruns::origin_of(Value thunk, CodeNumber code) const {
   const Entry entry = directory.find(thunk);
   if (entry == kNoEntry) return Origin::kUnknown;
   if (directory.has(entry, Flag::Settled)) return Origin::kShared;
-  if (tables_.thunks.has(thunk)) return Origin::kCopy;
-  return directory.address(entry).origin == kSelf && tables_.costs.is_repeated(code) ? Origin::kUnknown
-                                                                                     : Origin::kShared;
+  if (thunks_.has(thunk)) return Origin::kCopy;
+  return directory.address(entry).origin == kSelf && costs_.is_repeated(code) ? Origin::kUnknown
+                                                                              : Origin::kShared;
 }
 
 bool Overruns::has_path(Value thunk, CodeNumber code, const GrownNames& names) const {
-  return names.name_of(thunk) && (tables_.costs.is_repeated(code) || !names.is_below_own_data(thunk));
+  return names.name_of(thunk) && (costs_.is_repeated(code) || !names.is_below_own_data(thunk));
 }
 
 Overruns::Dependents Overruns::find_dependents(Value thunk, const GrownNames& names,
@@ -231,7 +236,7 @@ bool Overruns::stop(Value thunk, const GrownNames* names) {
   const Entry entry = tables_.directory.find(thunk);
   const std::optional<Value> begun = set_aside(thunk);
   if (!begun) return false;
-  const std::optional<ThunkCopies::Copy> copy = entry != kNoEntry ? tables_.thunks.take(thunk) : std::nullopt;
+  const std::optional<ThunkCopies::Copy> copy = entry != kNoEntry ? thunks_.take(thunk) : std::nullopt;
   const std::optional<GrownNames::Name> name = copy ? GrownNames::Name{*copy} : names->name_of(thunk);
   LAZULI_CHECK_JOB(name.has_value());
   const PeerId holder = name->copy.holder;
@@ -254,7 +259,7 @@ void Overruns::sweep(heap::Collector& collector) {
       return true;
     }
     // There may be any number of tasks that wait, and each look goes through all the suspects.
-    return !survives || (!tables_.costs.is_repeated(suspect.code) && suspect.stage <= Stage::kNameless &&
+    return !survives || (!costs_.is_repeated(suspect.code) && suspect.stage <= Stage::kNameless &&
                          suspect.blame < allowed_blame(suspect.code) / 2 &&
                          tables_.machine.task(suspect.thunk.header().task()).state == State::Blocked);
   });

@@ -28,14 +28,17 @@
 #include <utility>
 #include <vector>
 
+#include "graph/hints/copies/costs.h"
 #include "graph/hints/copies/grown_names.h"
-#include "graph/tables.h"
+#include "graph/hints/copies/sampler.h"
+#include "graph/hints/copies/thunk_copies.h"
+#include "graph/names/tables.h"
 
 namespace lazuli::graph {
 
 class Overruns : private heap::Roots {
  public:
-  explicit Overruns(Tables& tables);
+  Overruns(Tables& tables, Costs& costs, Sampler& sampler, ThunkCopies& thunks);
   ~Overruns() override;
 
   void step();
@@ -84,6 +87,9 @@ class Overruns : private heap::Roots {
   void sweep(heap::Collector& collector) override;
 
   Tables& tables_;
+  Costs& costs_;
+  Sampler& sampler_;
+  ThunkCopies& thunks_;
   std::vector<std::pair<uint32_t, CodeNumber>> starts_;  // Of the thunks' procedures, in order.
   std::vector<Duration> patience_;                       // By code, while it is in no copy's family.
   Time saved_since_ = Time::min();

@@ -6,14 +6,14 @@
 #include <utility>
 
 #include "code/snapshot.h"
+#include "graph/names/tables.h"
 #include "graph/names/varying.h"
-#include "graph/tables.h"
 
 namespace lazuli::graph {
 
 bool ThunkCopies::suits(Value object, Header header, PeerId reader) {
   if (header.kind() != Kind::Thunk || reader == kSelf) return false;
-  if (!tables_.costs.verdict(tables_.code.of(header).number).is_copyable() || is_varying(object, header))
+  if (!costs_.verdict(tables_.code.of(header).number).is_copyable() || is_varying(object, header))
     return false;
   if (tables_.links.peer(reader) != tables_.options.root) return true;
   const std::optional<Snapshot> snapshot = Snapshot::of(object, header);
@@ -40,7 +40,7 @@ bool ThunkCopies::is_closed(std::span<const Value> variables, PeerId reader,
     const Header header = object.header();
     const bool goes_along =
         object.is_evaluated() ||
-        (header.kind() == Kind::Thunk && tables_.costs.verdict(tables_.code.of(header).number).is_copyable());
+        (header.kind() == Kind::Thunk && costs_.verdict(tables_.code.of(header).number).is_copyable());
     if (!goes_along || seen.size() + header.pointer_count() / 8 > most_objects) return false;
     if (object.is_evaluated()) {
       std::ranges::for_each(object.pointers(), see);
@@ -76,7 +76,7 @@ void ThunkCopies::on_received(Entry entry, const Copy& copy, bool is_new) {
   const Value thunk = copy.value;
   keep(copy, is_new);
   if (!is_new) return;
-  if (tables_.costs.vouch(tables_.code.of(thunk.header()).number)) tables_.sampler.renew_credit();
+  if (costs_.vouch(tables_.code.of(thunk.header()).number)) sampler_.renew_credit();
   directory.set(entry, Flag::Repeated);
   directory.set(entry, Flag::Shared);
   directory.add_reader(entry, copy.holder);
@@ -85,10 +85,10 @@ void ThunkCopies::on_received(Entry entry, const Copy& copy, bool is_new) {
 
 void ThunkCopies::share(Value thunk, Header header, Address address) {
   const CodeNumber code = tables_.code.of(header).number;
-  tables_.findings.note_shared(code);
+  findings_.note_shared(code);
   // Most of a tree grows where it is read, so its values go by what they compute.
-  const Costs::Verdict& verdict = tables_.costs.verdict(code);
-  if (verdict.is_told && verdict.growth == Costs::Growth::None) tables_.findings.name(thunk, address);
+  const Costs::Verdict& verdict = costs_.verdict(code);
+  if (verdict.is_told && verdict.growth == Costs::Growth::None) findings_.name(thunk, address);
 }
 
 void ThunkCopies::keep(const Copy& copy, bool is_new) {

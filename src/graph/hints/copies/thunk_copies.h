@@ -14,6 +14,8 @@
 #include <vector>
 
 #include "graph/hints/copies/costs.h"
+#include "graph/hints/copies/findings.h"
+#include "graph/hints/copies/sampler.h"
 #include "graph/names/code_table.h"
 #include "graph/names/directory.h"
 #include "graph/names/links.h"
@@ -33,7 +35,8 @@ class ThunkCopies {
 
   static constexpr size_t kClosedObjects = 64;
 
-  explicit ThunkCopies(Tables& tables) : tables_(tables) {}
+  ThunkCopies(Tables& tables, Costs& costs, Sampler& sampler, Findings& findings)
+      : tables_(tables), costs_(costs), sampler_(sampler), findings_(findings) {}
 
   // Whether the reader should get a copy of the object. `header` is what it has, or had just now.
   bool suits(Value object, Header header, PeerId reader);
@@ -72,6 +75,9 @@ class ThunkCopies {
   void release(const Copy& copy);
 
   Tables& tables_;
+  Costs& costs_;
+  Sampler& sampler_;
+  Findings& findings_;
   // One that has been taken stays until it is swept, without a value or a holder.
   std::vector<Copy> young_;
   std::vector<Copy> old_;

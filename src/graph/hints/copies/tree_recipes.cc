@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "graph/tables.h"
+#include "graph/names/tables.h"
 
 namespace lazuli::graph {
 namespace {
@@ -14,7 +14,9 @@ constexpr size_t kMostTrees = 1024;
 
 }  // namespace
 
-TreeRecipes::TreeRecipes(Tables& tables) : tables_(tables) { tables_.heap.add_roots(this); }
+TreeRecipes::TreeRecipes(Tables& tables, Costs& costs) : tables_(tables), costs_(costs) {
+  tables_.heap.add_roots(this);
+}
 
 TreeRecipes::~TreeRecipes() { tables_.heap.remove_roots(this); }
 
@@ -42,7 +44,6 @@ void TreeRecipes::restore(const Sent& tree) {
   if (sender == kNoPeer) return;
   directory.set(entry, Flag::Repeated);
   directory.add_reader(entry, sender);
-  tables_.thunks.keep({value, address, sender}, /*is_new=*/true);
 }
 
 void TreeRecipes::restore_reader(Address address, PeerId reader) {
@@ -82,7 +83,7 @@ bool TreeRecipes::try_name(Tree& tree) {
   // Its recipe would come to stand for all else that has the same failure.
   if (machine::is_failure(value)) return false;
   if (tree.expires_at != kNever) {
-    const Costs::Verdict& verdict = tables_.costs.verdict(tree.code);
+    const Costs::Verdict& verdict = costs_.verdict(tree.code);
     if (!verdict.grows_tree) return !tree.address;
     tree.is_judged = verdict.grows_cheap_tree;
     if (!tree.is_judged && verdict.is_tree_judged) return false;
@@ -97,6 +98,11 @@ bool TreeRecipes::try_name(Tree& tree) {
   if (entry == kNoEntry || directory.value(entry) != value || is_leaf(value)) return false;
   if (value.is_evaluated() && directory.find(value) == kNoEntry) directory.bind(tree.address, value);
   return true;
+}
+
+bool TreeRecipes::has_recipe(Value object) const {
+  const Entry entry = is_empty() ? kNoEntry : tables_.directory.find(object);
+  return entry != kNoEntry && has(tables_.directory.address(entry));
 }
 
 bool TreeRecipes::is_unjudged(Address address) const {

@@ -27,7 +27,7 @@
 #include "base/bytes.h"
 #include "graph/hints/copies/costs.h"
 #include "graph/names/directory.h"
-#include "graph/repair/routes.h"
+#include "graph/names/routes.h"
 
 namespace lazuli::graph {
 
@@ -41,7 +41,7 @@ class TreeRecipes : private heap::Roots {
     Value recipe;
   };
 
-  explicit TreeRecipes(Tables& tables);
+  TreeRecipes(Tables& tables, Costs& costs);
   ~TreeRecipes() override;
 
   // `recipe` is a copy of a cheap thunk that has made `value`. Nothing may enter it.
@@ -57,6 +57,7 @@ class TreeRecipes : private heap::Roots {
   void name();
   [[nodiscard]] bool is_empty() const { return addresses_.empty(); }
   [[nodiscard]] bool has(Address address) const { return addresses_.contains(address); }
+  [[nodiscard]] bool has_recipe(Value object) const;
   // Whether it has yet to be found cheap. It should go only to whoever asks for it, a little later.
   [[nodiscard]] bool is_unjudged(Address address) const;
   // The trees that other nodes grow too.
@@ -103,6 +104,7 @@ class TreeRecipes : private heap::Roots {
   void sweep(heap::Collector& collector) override;
 
   Tables& tables_;
+  Costs& costs_;
   std::mutex mutex_;  // Between evaluators.
   std::vector<Tree> trees_;
   absl::flat_hash_set<Address> addresses_;

@@ -23,8 +23,8 @@ constexpr Duration kKeepingTime = 250ms;
 
 }  // namespace
 
-EntryClaims::EntryClaims(Tables& tables, SharedTables& shared, Overruns& overruns)
-    : tables_(tables), service_(tables.machine.memo()), shared_(shared), overruns_(overruns) {
+EntryClaims::EntryClaims(Tables& tables, Costs& costs, SharedTables& shared, Overruns& overruns)
+    : tables_(tables), costs_(costs), service_(tables.machine.memo()), shared_(shared), overruns_(overruns) {
   tables_.heap.add_roots(this);
 }
 
@@ -131,7 +131,7 @@ Time EntryClaims::claim_expensive(Time now) {
     entry.seen_at = std::min(entry.seen_at, now);
     const Value thunk = follow(entry.thunk);
     if (entry.stage == Stage::kClaimed || !shared_.has(entry.table) || !overruns_.can_stop(thunk)) return;
-    const Time due = entry.seen_at + policy::time_to_claim(tables_.costs.cheap());
+    const Time due = entry.seen_at + policy::time_to_claim(costs_.cheap());
     if (due > now || claimed == kMostClaimedAtOnce) {
       next = std::min(next, due);
       return;

@@ -19,15 +19,16 @@
 #include <string_view>
 #include <vector>
 
+#include "graph/hints/copies/costs.h"
 #include "graph/hints/copies/overruns.h"
 #include "graph/hints/memo/shared_tables.h"
-#include "graph/tables.h"
+#include "graph/names/tables.h"
 
 namespace lazuli::graph {
 
 class EntryClaims : private heap::Roots {
  public:
-  EntryClaims(Tables& tables, SharedTables& shared, Overruns& overruns);
+  EntryClaims(Tables& tables, Costs& costs, SharedTables& shared, Overruns& overruns);
   ~EntryClaims() override;
 
   // It needs no pause. Returns whether step() is due. Throws Error on malformed input.
@@ -82,6 +83,7 @@ class EntryClaims : private heap::Roots {
   void give_way(const Answer& answer, Time now);
 
   Tables& tables_;
+  Costs& costs_;
   memo::Service& service_;
   SharedTables& shared_;
   Overruns& overruns_;

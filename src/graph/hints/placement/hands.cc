@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "graph/codec/packet.h"
-#include "graph/tables.h"
+#include "graph/names/tables.h"
 #include "heap/collector.h"
 
 namespace lazuli::graph {

@@ -66,7 +66,7 @@ bool Placement::may_follow(PeerId home, bool is_lent) const {
 }
 
 size_t Placement::count(Value remote, size_t unknown_bytes) {
-  const std::optional<Whereabouts> found = whereabouts(tables_, remote);
+  const std::optional<Whereabouts> found = whereabouts(tables_, regions_, remote);
   if (!found) return 0;
   if (found->home == kSelf) return found->bytes;
   const Placeholder* record = tables_.placeholders.of(remote);
@@ -88,8 +88,7 @@ size_t Placement::count(Value remote, size_t unknown_bytes) {
 
 // A look at the top of a shard must not make this node its owner.
 bool Placement::count_decoded(Value object) {
-  const Origin origin =
-      Origins::may_have(object.header()) ? tables_.regions.origins().find(object) : Origin{};
+  const Origin origin = Origins::may_have(object.header()) ? regions_.origins().find(object) : Origin{};
   if (!origin || origin.piece != piece::kRoot || !may_follow(origin.region->home(), false) ||
       tables_.links.is_suspected(origin.region->home()))
     return false;

@@ -17,14 +17,15 @@
 #include <tuple>
 #include <vector>
 
+#include "graph/codec/regions/regions.h"
 #include "graph/hints/placement/inputs.h"
-#include "graph/tables.h"
+#include "graph/names/tables.h"
 
 namespace lazuli::graph {
 
 class Placement {
  public:
-  explicit Placement(Tables& tables) : tables_(tables) {}
+  Placement(Tables& tables, Regions& regions) : tables_(tables), regions_(regions) {}
 
   // Gives kNoPeer if the spark may as well run here. `sibling` is another spark of its list, or an immediate.
   // `sender` has just sent the spark here for its data, or is kNoPeer.
@@ -58,6 +59,7 @@ class Placement {
   bool draws(Name input, Value spark);
 
   Tables& tables_;
+  Regions& regions_;
   Inputs inputs_{tables_.heap};
   // Of the spark in hand.
   bool is_borrowed_ = false;

@@ -9,6 +9,7 @@
 
 namespace lazuli::graph {
 
+class Regions;
 struct Tables;
 
 struct Whereabouts {
@@ -19,6 +20,6 @@ struct Whereabouts {
 };
 
 // Gives nothing unless it is a placeholder or a reference whose home is thought to be there.
-std::optional<Whereabouts> whereabouts(Tables& tables, Value remote);
+std::optional<Whereabouts> whereabouts(Tables& tables, const Regions& regions, Value remote);
 
 }  // namespace lazuli::graph

@@ -34,8 +34,11 @@ constexpr size_t kSmallObjectBytes = size_t{32} << 10;
 
 }  // namespace
 
-Ahead::Ahead(Tables& tables, Plan plan, Value root, std::vector<Address> extras)
+Ahead::Ahead(Tables& tables, Copying& copying, Guesses& guesses, Plan plan, Value root,
+             std::vector<Address> extras)
     : tables_(tables),
+      copying_(copying),
+      guesses_(guesses),
       plan_(plan),
       time_left_(kPacketTime + (plan_.goes_on ? plan_.budget_bytes : 0) * kTimePerByte +
                  std::min(extras.size(), plan_.sure_extras) * CodeTable::kTrivial),
@@ -48,7 +51,7 @@ Ahead::Ahead(Tables& tables, Plan plan, Value root, std::vector<Address> extras)
 Ahead::~Ahead() {
   if (task_) park();
   const size_t unearned_bytes = bytes_ - std::min(bytes_, earned_bytes());
-  tables_.guesses.note_sent(std::min(charged_bytes_, unearned_bytes * kHeapBytesPerByte));
+  guesses_.note_sent(std::min(charged_bytes_, unearned_bytes * kHeapBytesPerByte));
   tables_.heap.remove_roots(this);
 }
 
@@ -103,14 +106,14 @@ std::optional<Value> Ahead::next_goal() {
 
 bool Ahead::may_allocate(size_t bytes) {
   charge_nursery();
-  attempt_.is_too_large = bytes > std::max({tables_.guesses.room_bytes(), earned_bytes(), kSmallObjectBytes});
+  attempt_.is_too_large = bytes > std::max({guesses_.room_bytes(), earned_bytes(), kSmallObjectBytes});
   if (!attempt_.is_too_large) charge(bytes);
   return !attempt_.is_too_large;
 }
 
 void Ahead::charge(size_t bytes) {
   charged_bytes_ += bytes;
-  tables_.guesses.charge(bytes);
+  guesses_.charge(bytes);
 }
 
 void Ahead::charge_nursery() {
@@ -128,7 +131,7 @@ bool Ahead::may_guess() {
   const bool is_earned = bytes_ < earned_bytes();
   const size_t limit_bytes = tables_.heap.limit_bytes();
   const size_t free_bytes = limit_bytes - std::min(limit_bytes, tables_.heap.old_bytes());
-  if (free_bytes >= limit_bytes / 2) return is_earned || tables_.guesses.room_bytes() > 0;
+  if (free_bytes >= limit_bytes / 2) return is_earned || guesses_.room_bytes() > 0;
   if (is_at_root_) return is_earned;
   return bytes_ < kBytesPerByteRead * plan_.read_bytes &&
          charged_bytes_ < std::max(free_bytes / kFreeBytesPerGuess, kSmallObjectBytes);
@@ -151,7 +154,7 @@ bool Ahead::is_stream(Value value) const {
   value = follow(value);
   const Header header = value.is_evaluated() ? Header{} : value.header();
   return header.kind() == Kind::Thunk &&
-         tables_.costs.verdict(tables_.code.of(header).number).growth == Costs::Growth::Stream;
+         copying_.costs.verdict(tables_.code.of(header).number).growth == Costs::Growth::Stream;
 }
 
 bool Ahead::begin_attempt(Value thunk) {
@@ -165,8 +168,8 @@ bool Ahead::begin_attempt(Value thunk) {
   attempt_ = {thunk, &code, tables_.machine.sparks().created()};
   attempt_.is_dear = is_scanned_by_root(code);
   dear_attempts_ += attempt_.is_dear ? 1 : 0;
-  const bool is_judged = tables_.costs.verdict(code.number).is_judged;
-  attempt_.limit = is_judged && !attempt_.is_dear ? kThunkTime : 2 * tables_.costs.cheap();
+  const bool is_judged = copying_.costs.verdict(code.number).is_judged;
+  attempt_.limit = is_judged && !attempt_.is_dear ? kThunkTime : 2 * copying_.costs.cheap();
   has_evaluated_ = true;
   ++code.runs;
   if (code.runs % kTimedOneIn == 0 || code.runs < kTimedOneIn || code.cost >= CodeTable::kTrivial / 2) {
@@ -176,23 +179,23 @@ bool Ahead::begin_attempt(Value thunk) {
 }
 
 bool Ahead::should_try(Value thunk, CodeTable::Code& code) {
-  const Costs::Verdict& verdict = tables_.costs.verdict(code.number);
+  const Costs::Verdict& verdict = copying_.costs.verdict(code.number);
   const bool is_tree = verdict.growth == Costs::Growth::Tree;
   if (plan_.is_result && (!code.is_wanted || is_tree)) return false;
   const bool may_be_lent = plan_.lends && !is_at_root_ && code.is_lendable();
   if (!verdict.is_judged && (!code.is_sparked || is_in_array_) && code.runs < kJudgingRuns &&
       code.cost < CodeTable::kLong && !may_be_lent) {
-    if (!tables_.sampler.insist() && task_) tables_.machine.request_yield();
+    if (!copying_.sampler.insist() && task_) tables_.machine.request_yield();
     return true;
   }
   const bool may_be_copied =
       !plan_.is_result && (!is_at_root_ || plan_.copies_root || plan_.budget_bytes > 0);
   if (may_be_copied && (is_tree || verdict.elapsed >= CodeTable::kTrivial) &&
-      tables_.thunks.suits(thunk, code.header, plan_.reader))
+      copying_.thunks.suits(thunk, code.header, plan_.reader))
     return false;
   // A tree may have no end, so its readers must first show that they want more than one way down.
   if (is_tree && !is_scan_ && !code.is_read_whole() && !(is_at_root_ && extras_taken_ == 0)) return false;
-  if (is_scanned_by_root(code)) return code.should_try(tables_.costs.cheap());
+  if (is_scanned_by_root(code)) return code.should_try(copying_.costs.cheap());
   return time_left_ > 0ns && code.should_try(may_be_lent ? CodeTable::kTrivial : CodeTable::kCheap);
 }
 
@@ -201,7 +204,7 @@ bool Ahead::should_try(Value thunk, CodeTable::Code& code) {
 bool Ahead::is_scanned_by_root(const CodeTable::Code& code) const {
   return code.cost >= CodeTable::kCheap / 2 && code.asked >= kAsksOfScan && code.is_read_whole() &&
          dear_attempts_ < plan_.read_bytes / kBytesReadPerDearAttempt && nesting_ <= kMaxNesting &&
-         dear_time_ < kRoundTripsPerPacket * tables_.costs.cheap() && plan_.reader != kSelf &&
+         dear_time_ < kRoundTripsPerPacket * copying_.costs.cheap() && plan_.reader != kSelf &&
          tables_.links.peer(plan_.reader) == tables_.options.root;
 }
 
@@ -266,7 +269,7 @@ bool Ahead::is_known(Value value) const {
 
 inline void Ahead::visit(Value value) {
   const bool is_root = std::exchange(is_at_root_, false);
-  if (!value.is_evaluated() || value.is_immediate() || tables_.has_recipe(value)) {
+  if (!value.is_evaluated() || value.is_immediate() || copying_.trees.has_recipe(value)) {
     ++bytes_;
     return;
   }
@@ -274,7 +277,7 @@ inline void Ahead::visit(Value value) {
   // A cell in a chain has no byte of its own, and a packet must not end at a thunk for want of a byte.
   const bool is_cell = count == 2 && is_leaf(follow(value.pointer(0)));
   bytes_ += least_bytes(value) + (is_cell ? 0 : 1);
-  if (count == 0 || tables_.arrays.is_ready(value)) return;
+  if (count == 0 || copying_.arrays.is_ready(value)) return;
   if (is_root && extras_taken_ == 0) is_scan_ = plan_.goes_on;
   const bool is_markable = can_mark(value);
   if (!is_root && ((is_markable && has_mark(value.header(), Mark::Surveyed)) || is_known(value))) return;
@@ -282,7 +285,7 @@ inline void Ahead::visit(Value value) {
   if (is_markable && first == 0) set_mark(value, Mark::Surveyed);
   bytes_ += first;
   // The sampler must get to see an array's thunks, however many values come before them.
-  if (is_root && tables_.arrays.is_unjudged(value))
+  if (is_root && copying_.arrays.is_unjudged(value))
     limit_bytes_ += std::ranges::find_if(value.pointers(),
                                          [](Value element) { return !follow(element).is_evaluated(); }) -
                     value.pointers().begin();

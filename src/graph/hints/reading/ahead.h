@@ -17,14 +17,17 @@
 #include "graph/codec/packet.h"
 #include "graph/codec/packets/packer.h"
 #include "graph/codec/walk.h"
-#include "graph/tables.h"
+#include "graph/hints/copies/copying.h"
+#include "graph/hints/reading/guesses.h"
+#include "graph/names/tables.h"
 
 namespace lazuli::graph {
 
 class Ahead : private heap::Roots, private machine::Goals {
  public:
   // Covers what the plan's packet would hold of `root`, and then of `extras`.
-  Ahead(Tables& tables, Plan plan, Value root, std::vector<Address> extras = {});
+  Ahead(Tables& tables, Copying& copying, Guesses& guesses, Plan plan, Value root,
+        std::vector<Address> extras = {});
   Ahead(const Ahead&) = delete;
   Ahead& operator=(const Ahead&) = delete;
   ~Ahead() override;
@@ -74,6 +77,8 @@ class Ahead : private heap::Roots, private machine::Goals {
   void trace(heap::Collector& collector) override;
 
   Tables& tables_;
+  Copying& copying_;
+  Guesses& guesses_;
   Plan plan_;
   Duration time_left_;
   size_t dear_attempts_ = 0;

@@ -5,7 +5,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "graph/tables.h"
+#include "graph/codec/packet.h"
+#include "graph/names/tables.h"
 
 namespace lazuli::graph {
 namespace {
@@ -90,7 +91,9 @@ class Forerunners::Runner : public machine::Goals {
   bool is_too_large_ = false;
 };
 
-Forerunners::Forerunners(Tables& tables) : tables_(tables) { tables_.heap.add_roots(this); }
+Forerunners::Forerunners(Tables& tables, Costs& costs) : tables_(tables), costs_(costs) {
+  tables_.heap.add_roots(this);
+}
 
 Forerunners::~Forerunners() { tables_.heap.remove_roots(this); }
 
@@ -121,7 +124,7 @@ void Forerunners::run_ahead(Value list, size_t read_bytes) {
   }
   if (!rest.header().is_thunk()) return;
   const CodeTable::Code& code = tables_.code.of(rest.header());
-  if (code.is_sparked || tables_.costs.verdict(code.number).growth == Costs::Growth::Tree) return;
+  if (code.is_sparked || costs_.verdict(code.number).growth == Costs::Growth::Tree) return;
 
   const auto runner = std::make_shared<Runner>(tables_, list, cell_bytes);
   runner->allow(bytes);

@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "graph/codec/size_estimate.h"
+#include "graph/hints/copies/costs.h"
 #include "heap/heap.h"
 
 namespace lazuli::graph {
@@ -24,7 +25,7 @@ struct Tables;
 
 class Forerunners : private heap::Roots {
  public:
-  explicit Forerunners(Tables& tables);
+  Forerunners(Tables& tables, Costs& costs);
   ~Forerunners() override;
 
   // `list` is evaluated, and follows so many bytes that its reader has been sent in one go, and has read.
@@ -36,6 +37,7 @@ class Forerunners : private heap::Roots {
   void sweep(heap::Collector& collector) override;
 
   Tables& tables_;
+  Costs& costs_;
   SizeEstimate estimate_;
   std::vector<std::weak_ptr<Runner>> runners_;  // Their tasks own them.
 };

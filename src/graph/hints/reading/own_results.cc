@@ -16,7 +16,10 @@ bool is_structure(Value value) { return value.is_evaluated() && !is_leaf(value);
 
 }  // namespace
 
-OwnResults::OwnResults(Tables& tables) : tables_(tables) { tables_.heap.add_roots(this); }
+OwnResults::OwnResults(Tables& tables, Regions& regions, TreeRecipes& trees)
+    : tables_(tables), heads_(tables, regions, trees) {
+  tables_.heap.add_roots(this);
+}
 
 OwnResults::~OwnResults() { tables_.heap.remove_roots(this); }
 

@@ -8,13 +8,13 @@
 #include <vector>
 
 #include "graph/codec/regions/heads.h"
-#include "graph/tables.h"
+#include "graph/names/tables.h"
 
 namespace lazuli::graph {
 
 class OwnResults : private heap::Roots {
  public:
-  explicit OwnResults(Tables& tables);
+  OwnResults(Tables& tables, Regions& regions, TreeRecipes& trees);
   OwnResults(const OwnResults&) = delete;
   OwnResults& operator=(const OwnResults&) = delete;
   ~OwnResults() override;
@@ -33,7 +33,7 @@ class OwnResults : private heap::Roots {
   void sweep(heap::Collector& collector) override;
 
   Tables& tables_;
-  Heads heads_{tables_};
+  Heads heads_;
   std::vector<Watched> watched_;
 };
 

@@ -5,13 +5,13 @@
 #include "graph/codec/messages.h"
 #include "graph/codec/packets/measure.h"
 #include "graph/codec/packets/packer.h"
-#include "graph/tables.h"
+#include "graph/names/tables.h"
 
 namespace lazuli::graph {
 
 class Planner {
  public:
-  explicit Planner(Tables& tables) : tables_(tables) {}
+  Planner(Tables& tables, Origins& origins) : tables_(tables), measure_(tables, origins) {}
 
   // `entry` is that of the fetch's address, if it has one. The asker becomes one of its readers.
   Plan plan(PeerId asker, const Fetch& fetch, Entry entry);
@@ -20,7 +20,7 @@ class Planner {
   void set_budgets(Plan& plan, const Fetch& fetch, Entry entry);
 
   Tables& tables_;
-  Measure measure_{tables_};
+  Measure measure_;
 };
 
 }  // namespace lazuli::graph

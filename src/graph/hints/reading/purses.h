@@ -17,7 +17,7 @@
 #include <vector>
 
 #include "graph/codec/messages.h"
-#include "graph/tables.h"
+#include "graph/names/tables.h"
 
 namespace lazuli::graph {
 

@@ -16,7 +16,7 @@
 
 #include "graph/codec/messages.h"
 #include "graph/codec/packets/measure.h"
-#include "graph/tables.h"
+#include "graph/names/tables.h"
 
 namespace lazuli::graph {
 
@@ -26,7 +26,7 @@ void note_common(Tables& tables, const Placeholder& asked, PeerId sender, Value 
 
 class Redirects {
  public:
-  explicit Redirects(Tables& tables) : tables_(tables) {}
+  Redirects(Tables& tables, Origins& origins) : tables_(tables), measure_(tables, origins) {}
 
   // Tells the asker which of the fetch's extras have been lent. Returns whether it has also redirected the
   // fetch.
@@ -40,7 +40,7 @@ class Redirects {
   bool is_worth_relaying(Value value, PeerId asker);
 
   Tables& tables_;
-  Measure measure_{tables_};
+  Measure measure_;
   uint64_t choices_ = 0;
 };
 

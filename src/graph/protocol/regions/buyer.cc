@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "graph/codec/packet.h"
 #include "policy/credit.h"
 
 namespace lazuli::graph {
@@ -100,14 +101,14 @@ void Buyer::want(Value remote, uint64_t task) {
 bool Buyer::hand_over(Value remote) {
   const Reference reference = Reference::of(remote);
   const char8_t* const bytes = reference.region().bytes_of(reference.piece);
-  if (bytes == nullptr || !tables_.regions.is_long(bytes)) return false;
+  if (bytes == nullptr || !regions_.is_long(bytes)) return false;
   reference.region().is_due = true;
   tables_.machine.resolve(remote, reference.make(tables_.heap));
   return true;
 }
 
 bool Buyer::settle(Value remote) {
-  if (tables_.regions.open(remote)) return true;
+  if (regions_.open(remote)) return true;
   const Reference reference = Reference::of(remote);
   Region& region = reference.region();
   if (piece::is_exit(reference.piece) && !region.is_cut_off && !region.is_own()) {
@@ -118,8 +119,8 @@ bool Buyer::settle(Value remote) {
   const bool can_come = !region.is_own() && region.bytes_of(reference.piece) == nullptr &&
                         (!region.is_known() || region.index_of(reference.piece) < region.manifest().pieces);
   if (can_come && !region.is_cut_off) return false;
-  tables_.regions.cut_off(region);
-  tables_.machine.resolve(remote, tables_.regions.repair(reference));
+  regions_.cut_off(region);
+  tables_.machine.resolve(remote, regions_.repair(reference));
   return true;
 }
 
@@ -138,7 +139,7 @@ Value Buyer::placeholder_for_exit(const Reference& reference) {
                         : Wish{};
   Placeholder& record =
       tables_.placeholders.make({.address = address, .source = region.home(), .is_lazy = true, .wish = wish},
-                                tables_.regions.route_of(reference));
+                                regions_.route_of(reference));
   tables_.placeholders.take_hold(record, region.home(), true);
   if (!tables_.directory.is_doomed(entry)) tables_.directory.bind(address, record.remote);
   exits_.push_back({Placeholders::id(record), {tables_.heap, reference.card}});
@@ -238,7 +239,7 @@ void Buyer::earn(Family& family, PeerId source, uint64_t waits, Duration waited)
 void Buyer::ask_for(Region& region, uint32_t piece, uint32_t span) {
   const Family& family = *region.supply.family;
   const int64_t credit_bytes =
-      std::max(family.credit_bytes, static_cast<int64_t>(kFreePieces * tables_.regions.sizes().piece_bytes));
+      std::max(family.credit_bytes, static_cast<int64_t>(kFreePieces * regions_.sizes().piece_bytes));
   if (region.state() == Region::State::Named) {
     const auto likely_bytes = static_cast<int64_t>(std::max(family.mean_bytes, region.label.estimate_bytes));
     open(region, {piece, span, static_cast<uint64_t>(credit_bytes), family.takes_rows(), true},
@@ -288,7 +289,7 @@ void Buyer::buy_columns(Region& region, std::span<const uint32_t> columns) {
   if (region.label.column != kNoColumn) {
     if (std::ranges::count(columns, region.label.column) > 0) buy_rest(region);
   } else if (region.state() == Region::State::Named) {
-    const uint64_t column_bytes = std::max(family.column_bytes, tables_.regions.sizes().piece_bytes);
+    const uint64_t column_bytes = std::max(family.column_bytes, regions_.sizes().piece_bytes);
     open(region,
          {.budget_bytes = kLargestPerMeanColumn * column_bytes, .columns = {columns.begin(), columns.end()}},
          static_cast<int64_t>((1 + columns.size()) * column_bytes));
@@ -300,8 +301,8 @@ void Buyer::buy_columns(Region& region, std::span<const uint32_t> columns) {
 }
 
 void Buyer::sort_leads() {
-  for (const Lead& lead : tables_.regions.take_leads()) {
-    const Region* region = tables_.regions.find(lead.address);
+  for (const Lead& lead : regions_.take_leads()) {
+    const Region* region = regions_.find(lead.address);
     if (region == nullptr || region->is_own() || piece::is_exit(lead.piece)) continue;
     std::vector<Lead>& leads = region->supply.family->leads;
     if (leads.size() == Lead::kMostKept) leads.erase(leads.begin(), leads.begin() + Lead::kMostKept / 2);
@@ -318,7 +319,7 @@ void Buyer::buy_leads(Family& family) {
 }
 
 bool Buyer::buy(const Lead& lead) {
-  Region* region = tables_.regions.find(lead.address);
+  Region* region = regions_.find(lead.address);
   if (region == nullptr) return true;
   const Family& family = *region->supply.family;
   const auto credit_bytes = static_cast<uint64_t>(family.credit_bytes);
@@ -327,7 +328,7 @@ bool Buyer::buy(const Lead& lead) {
                                                                      : static_cast<void>(buy_rest(*region));
   } else if (region->state() == Region::State::Named) {
     open(*region, {lead.piece, lead.span, credit_bytes},
-         static_cast<int64_t>(std::min(credit_bytes, lead.span * tables_.regions.sizes().piece_bytes)));
+         static_cast<int64_t>(std::min(credit_bytes, lead.span * regions_.sizes().piece_bytes)));
   } else if (!region->is_known()) {
     return false;
   } else if (lead.piece < region->manifest().pieces) {
@@ -390,15 +391,15 @@ bool Buyer::buy_rest(Region& region) {
 }
 
 bool Buyer::can_spend() const {
-  const size_t lot_bytes = tables_.regions.sizes().message_bytes;
+  const size_t lot_bytes = regions_.sizes().message_bytes;
   return !buying_.empty() &&
-         (heard_ != tables_.regions.heard() || std::ranges::any_of(buying_, [&](const Family* family) {
+         (heard_ != regions_.heard() || std::ranges::any_of(buying_, [&](const Family* family) {
             return family->worth_bytes() - family->earning_bytes >= lot_bytes;
           }));
 }
 
 void Buyer::spend() {
-  heard_ = tables_.regions.heard();
+  heard_ = regions_.heard();
   sort_leads();
   for (Family* family : buying_) {
     earn(*family, kSelf, 0, {});
@@ -469,18 +470,18 @@ void Buyer::on_manifest(ByteReader& in, PeerId from, Address address) {
   std::vector<PieceRange> promised(in.count());
   for (PieceRange& range : promised) range = read_range(in, manifest.pieces);
 
-  Region* region = tables_.regions.find(address);
+  Region* region = regions_.find(address);
   if (region == nullptr || region->state() != Region::State::Busy || region->supply.source != from) return;
-  if (pieces * 2 * sizeof(Value) > tables_.heap.limit_bytes()) return tables_.regions.cut_off(*region);
-  const Region* holder = tables_.regions.holder_of(*region);
+  if (pieces * 2 * sizeof(Value) > tables_.heap.limit_bytes()) return regions_.cut_off(*region);
+  const Region* holder = regions_.holder_of(*region);
   for (const auto& [label, is_rest] : bases) {
-    Region& base = tables_.regions.hear_of(label);
+    Region& base = regions_.hear_of(label);
     if (is_rest && !base.is_rest.exchange(true)) base.note_root_reference();
     // A newer region of its own home takes over, which lets the older go. Any other may keep it only through
     // this node.
     const bool takes_over = holder == region && base.home() == region->home() &&
                             Card::is(follow(base.card.pointer(Card::kKeeper)));
-    if (holder != nullptr && !base.is_own() && (takes_over || !tables_.regions.is_held(base)))
+    if (holder != nullptr && !base.is_own() && (takes_over || !regions_.is_held(base)))
       base.card.pointer(Card::kKeeper) = holder->card;
     if (base.home() == region->home() && base.state() == Region::State::Named && !base.is_cut_off)
       base.supply.source = from;
@@ -515,9 +516,9 @@ void Buyer::on_pieces(ByteReader& in, PeerId from, Address address) {
   const uint64_t total_bytes = in.varint();
   const uint64_t offset_bytes = in.varint();
   const std::string_view bytes = in.sized();
-  Region* region = tables_.regions.find(address);
+  Region* region = regions_.find(address);
   if (region == nullptr || !region->is_known() || region->supply.source != from) return;
-  if (total_bytes > tables_.heap.limit_bytes()) return tables_.regions.cut_off(*region);
+  if (total_bytes > tables_.heap.limit_bytes()) return regions_.cut_off(*region);
   region->supply.heard_at = tables_.host.now();
   const PieceRange range = region->add(first, total_bytes, offset_bytes, bytes);
   int64_t answers = 0;
@@ -547,7 +548,7 @@ void Buyer::turn_to_home(Region& region) {
 
 void Buyer::on_redirect(ByteReader& in, PeerId from, Address address) {
   const PeerId relay = tables_.links.read_peer(in, from);
-  Region* region = tables_.regions.find(address);
+  Region* region = regions_.find(address);
   if (region == nullptr || region->state() != Region::State::Busy || region->supply.source != from) return;
   const bool will_do =
       relay != kSelf && !tables_.links.is_suspected(relay) && ++region->supply.redirects <= kMaxRedirects;
@@ -555,14 +556,14 @@ void Buyer::on_redirect(ByteReader& in, PeerId from, Address address) {
 }
 
 void Buyer::on_missing(PeerId from, Address address) {
-  Region* region = tables_.regions.find(address);
+  Region* region = regions_.find(address);
   if (region == nullptr || region->supply.source != from) return;
-  from == region->home() ? tables_.regions.cut_off(*region) : turn_to_home(*region);
+  from == region->home() ? regions_.cut_off(*region) : turn_to_home(*region);
 }
 
 void Buyer::on_peer_lost(PeerId peer) {
-  tables_.regions.for_each([&](Region& region) {
-    if (region.home() == peer) tables_.regions.cut_off(region);
+  regions_.for_each([&](Region& region) {
+    if (region.home() == peer) regions_.cut_off(region);
     if (!region.is_cut_off && region.supply.source == peer) turn_to_home(region);
   });
 }
@@ -570,7 +571,7 @@ void Buyer::on_peer_lost(PeerId peer) {
 Time Buyer::check_relays(Time now) {
   Time next = kNever;
   std::erase_if(relayed_, [&](Address address) {
-    Region* region = tables_.regions.find(address);
+    Region* region = regions_.find(address);
     if (region == nullptr || region->supply.awaited == 0 || region->supply.source == region->home())
       return true;
     const Time overdue_at = region->supply.heard_at + kPatienceWithRelay;

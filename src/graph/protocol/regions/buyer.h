@@ -15,14 +15,16 @@
 #include <cstdint>
 #include <vector>
 
+#include "graph/codec/regions/regions.h"
+#include "graph/names/tables.h"
 #include "graph/protocol/regions/protocol.h"
-#include "graph/tables.h"
 
 namespace lazuli::graph {
 
 class Buyer {
  public:
-  Buyer(Tables& tables, RegionPost& post) : tables_(tables), post_(post) {}
+  Buyer(Tables& tables, Regions& regions, RegionPost& post)
+      : tables_(tables), regions_(regions), post_(post) {}
 
   // These two need a pause.
 
@@ -91,6 +93,7 @@ class Buyer {
   void expect(Region& region, int64_t answers);
 
   Tables& tables_;
+  Regions& regions_;
   RegionPost& post_;
   std::vector<Wait> waits_;
   std::vector<Exit> exits_;

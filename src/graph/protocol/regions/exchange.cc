@@ -49,7 +49,7 @@ void RegionExchange::on_peer_lost(PeerId peer) {
 Time RegionExchange::step(Time now) {
   buyer_.check_relays(now);
   buyer_.wake();
-  tables_.regions.empty_outboxes();
+  regions_.empty_outboxes();
   const Time next_look =
       seals_.decline_starved([&](const Region& region) { return server_.is_awaited(region); }, now);
   server_.answer();
@@ -58,7 +58,7 @@ Time RegionExchange::step(Time now) {
 }
 
 void RegionExchange::stream() {
-  for (Region* region : tables_.regions.take_foreseen()) seals_.add(*region, false);
+  for (Region* region : regions_.take_foreseen()) seals_.add(*region, false);
   if (seals_.take_ended()) server_.answer();
   if (buyer_.can_spend()) buyer_.spend();
   post_.flush();

@@ -6,6 +6,7 @@
 
 #include <string_view>
 
+#include "graph/codec/regions/regions.h"
 #include "graph/protocol/regions/buyer.h"
 #include "graph/protocol/regions/server.h"
 
@@ -13,20 +14,20 @@ namespace lazuli::graph {
 
 class RegionExchange {
  public:
-  explicit RegionExchange(Tables& tables) : tables_(tables) {}
+  RegionExchange(Tables& tables, Regions& regions) : tables_(tables), regions_(regions) {}
 
   // Takes what follows Item::Region. Throws Error on malformed input.
   void on_message(PeerId from, std::string_view bytes);
   void on_peer_lost(PeerId peer);
   // Whether stream() has something to do.
   [[nodiscard]] bool is_streaming() const {
-    return seals_.has_ended() || tables_.regions.has_foreseen() || buyer_.can_spend();
+    return seals_.has_ended() || regions_.has_foreseen() || buyer_.can_spend();
   }
   void stream();
   // Resolves what has been waited for. Returns when to call it again.
   Time step(Time now);
   [[nodiscard]] bool is_step_due() const {
-    return buyer_.can_wake() || buyer_.has_new_relays() || tables_.regions.is_bloated();
+    return buyer_.can_wake() || buyer_.has_new_relays() || regions_.is_bloated();
   }
 
   Seals& seals() { return seals_; }
@@ -34,10 +35,11 @@ class RegionExchange {
 
  private:
   Tables& tables_;
-  RegionPost post_{tables_.links, tables_.host, tables_.regions.sizes().message_bytes};
-  Seals seals_{tables_.regions, tables_.counters};
-  Buyer buyer_{tables_, post_};
-  RegionServer server_{tables_, post_, buyer_, seals_};
+  Regions& regions_;
+  RegionPost post_{tables_.links, tables_.host, regions_.sizes().message_bytes};
+  Seals seals_{regions_, tables_.counters};
+  Buyer buyer_{tables_, regions_, post_};
+  RegionServer server_{tables_, regions_, post_, buyer_, seals_};
 };
 
 }  // namespace lazuli::graph

@@ -44,7 +44,7 @@ std::vector<PieceRange> ranges_for(const Region& region, const Opening& opening,
 
 // Two nodes must not wait for each other.
 Region* RegionServer::find(PeerId peer, Address address) {
-  Region* region = tables_.regions.find(address);
+  Region* region = regions_.find(address);
   if (region != nullptr && region->supply.source != peer) return region;
   post_.add(peer, RegionStep::Missing, address);
   return nullptr;
@@ -54,7 +54,7 @@ void RegionServer::on_open(ByteReader& in, PeerId from, Address address) {
   const Opening opening = Opening::read(in);
   Region* region = find(from, address);
   if (region == nullptr) return;
-  tables_.regions.note_opened(*region);
+  regions_.note_opened(*region);
   if (const PeerId relay = opening.is_direct ? kNoPeer : relay_for(*region, from); relay != kNoPeer)
     return tables_.links.write_peer(post_.add(from, RegionStep::Redirect, address), relay, from);
   Request request{from, {tables_.heap, region->card}, opening, {}, opening.is_awaited};
@@ -112,7 +112,7 @@ bool RegionServer::answer(Request& request) {
     region.is_own() ? seals_.add(region, request.is_awaited) : buyer_.open(region, *request.opening, 0);
   if (!region.is_known()) return false;
   if (const std::optional<Opening> opening = std::exchange(request.opening, std::nullopt)) {
-    request.ranges = ranges_for(region, *opening, tables_.regions.sizes().piece_bytes);
+    request.ranges = ranges_for(region, *opening, regions_.sizes().piece_bytes);
     send_manifest(request.peer, region, request.ranges);
   }
   for (PieceRange& range : request.ranges) {
@@ -143,7 +143,7 @@ void RegionServer::send_manifest(PeerId to, const Region& region, std::span<cons
 
 // The last pieces go first, since they lead to the others. It stops at one that is not here.
 void RegionServer::send_pieces(Request& request, const Region& region, PieceRange& range) {
-  const size_t message_bytes = tables_.regions.sizes().message_bytes;
+  const size_t message_bytes = regions_.sizes().message_bytes;
   const auto next = [&] { return range.size() > 0 ? region.bytes_of(range.end - 1) : nullptr; };
   while (next() != nullptr) {
     const size_t most_bytes = request.is_awaited ? std::min(message_bytes, kUrgentBytes) : message_bytes;

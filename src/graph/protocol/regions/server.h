@@ -11,17 +11,18 @@
 #include <optional>
 #include <vector>
 
+#include "graph/codec/regions/regions.h"
 #include "graph/codec/regions/seals.h"
+#include "graph/names/tables.h"
 #include "graph/protocol/regions/buyer.h"
 #include "graph/protocol/regions/protocol.h"
-#include "graph/tables.h"
 
 namespace lazuli::graph {
 
 class RegionServer {
  public:
-  RegionServer(Tables& tables, RegionPost& post, Buyer& buyer, Seals& seals)
-      : tables_(tables), post_(post), buyer_(buyer), seals_(seals) {}
+  RegionServer(Tables& tables, Regions& regions, RegionPost& post, Buyer& buyer, Seals& seals)
+      : tables_(tables), regions_(regions), post_(post), buyer_(buyer), seals_(seals) {}
 
   // Both throw Error on malformed input.
   void on_open(ByteReader& in, PeerId from, Address address);
@@ -50,6 +51,7 @@ class RegionServer {
   void send_pieces(Request& request, const Region& region, PieceRange& range);
 
   Tables& tables_;
+  Regions& regions_;
   RegionPost& post_;
   Buyer& buyer_;
   Seals& seals_;

@@ -13,7 +13,7 @@
 #include <string>
 #include <utility>
 
-#include "graph/tables.h"
+#include "graph/names/tables.h"
 
 namespace lazuli::graph {
 

@@ -1,8 +1,10 @@
-#include "graph/repair/waits.h"
+#include "graph/protocol/waits.h"
 
 #include <spdlog/spdlog.h>
 
 #include "code/code_place.h"
+#include "graph/codec/regions/reference.h"
+#include "graph/codec/regions/region.h"
 
 namespace lazuli::graph {
 namespace {

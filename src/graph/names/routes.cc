@@ -1,4 +1,4 @@
-#include "graph/repair/routes.h"
+#include "graph/names/routes.h"
 
 #include <algorithm>
 #include <utility>
