@@ -45,7 +45,18 @@ void check_version(ByteReader& in) {
 }  // namespace
 
 struct GlobalHeap::Parts {
-  Parts(Options options, machine::Machine& machine, Host& host) : tables(std::move(options), machine, host) {}
+  Parts(Options options, machine::Machine& machine, Host& host)
+      : tables(add<Tables>(std::move(options), machine, host)) {}
+  ~Parts() {
+    constants.clear();
+    while (!components.empty()) components.pop_back();
+  }
+
+  template <std::derived_from<Component> Part, typename... Arguments>
+  Part& add(Arguments&&... arguments) {
+    return static_cast<Part&>(
+        *components.emplace_back(std::make_unique<Part>(std::forward<Arguments>(arguments)...)));
+  }
 
   // For a loan, either way, and for the first message.
   void meet(PeerId peer);
@@ -58,28 +69,30 @@ struct GlobalHeap::Parts {
   // Returns whether a recipe has been used since the last call.
   bool renew_lapsed_waits();
 
-  Tables tables;
-  Severances severances{tables};
+  std::vector<std::unique_ptr<Component>> components;
+  Tables& tables;
+  Severances& severances = add<Severances>(tables);
+  Copying& copying = add<Copying>(tables);
+  Regions& regions = add<Regions>(tables);
+  // These six are no components: they wait for no peer, and keep no value alive.
   Reruns reruns;
   DroppedInputs dropped_inputs;
   Guesses guesses{tables.heap};
-  Copying copying{tables};
-  Regions regions{tables};
   Packer packer{tables, regions, copying};
   Unpacker unpacker{tables, regions, copying, dropped_inputs};
-  OwnResults own_results{tables, regions, copying.trees};
-  RegionExchange exchange{tables, regions};
-  Fetcher fetcher{tables, reruns, unpacker, exchange.buyer()};
-  Demands demands{tables, regions, copying, guesses, packer, fetcher};
-  Cycles cycles{tables, fetcher, demands};
-  Overruns overruns{tables, copying.costs, copying.sampler, copying.thunks};
-  SharedTables memo_tables{tables.options, tables.host, tables.counters, tables.machine.memo()};
-  EntryClaims memo_claims{tables, copying.costs, memo_tables, overruns};
-  Census census{tables, regions, copying};
-  Collection collection{tables, regions, copying.thunks, reruns, dropped_inputs, census};
-  Deposits deposits{tables, fetcher};
   Placement placement{tables, regions};
-  Hands hands{tables};
+  OwnResults& own_results = add<OwnResults>(tables, regions, copying.trees);
+  RegionExchange& exchange = add<RegionExchange>(tables, regions);
+  Fetcher& fetcher = add<Fetcher>(tables, reruns, unpacker, exchange.buyer());
+  Demands& demands = add<Demands>(tables, regions, copying, guesses, packer, fetcher);
+  Cycles& cycles = add<Cycles>(tables, fetcher, demands);
+  Overruns& overruns = add<Overruns>(tables, copying.costs, copying.sampler, copying.thunks);
+  SharedTables& memo_tables = add<SharedTables>(tables);
+  EntryClaims& memo_claims = add<EntryClaims>(tables, copying.costs, memo_tables, overruns);
+  Census& census = add<Census>(tables, regions, copying);
+  Collection& collection = add<Collection>(tables, regions, copying.thunks, reruns, dropped_inputs, census);
+  Deposits& deposits = add<Deposits>(tables, fetcher);
+  Hands& hands = add<Hands>(tables);
   absl::flat_hash_map<uint32_t, heap::Handle> constants;
   Time forget_at{};
   bool has_heard = false;
@@ -349,23 +362,9 @@ bool GlobalHeap::on_bulk(const net::Peer& from, std::string_view bytes) {
 }
 
 void GlobalHeap::on_peer_lost(const net::Peer& peer) {
-  Tables& tables = parts_->tables;
-  const PeerId id = tables.links.id_of(peer);
+  const PeerId id = parts_->tables.links.id_of(peer);
   if (id == kSelf) return;
-  tables.links.suspect(id);
-  tables.holds.release_all(id);
-  parts_->severances.on_peer_lost(id);
-  parts_->demands.on_peer_lost(id);
-  parts_->exchange.on_peer_lost(id);
-  parts_->fetcher.on_peer_lost(id);
-  tables.copies.on_peer_lost(id);
-  parts_->copying.findings.exchange().on_peer_lost(peer);
-  parts_->memo_tables.on_peer_lost(peer);
-  parts_->memo_claims.on_peer_lost(peer);
-  parts_->copying.trees.on_peer_lost(id);
-  parts_->deposits.on_peer_lost(id);
-  parts_->census.on_peer_lost(id);
-  parts_->collection.hurry();
+  for (const std::unique_ptr<Component>& component : parts_->components) component->on_peer_lost(id);
 }
 
 Time GlobalHeap::step(Time now) {
@@ -428,13 +427,7 @@ void GlobalHeap::set_key_owners(std::vector<net::Peer> nodes) {
 void GlobalHeap::shed(bool is_overfull) {
   const absl::Cleanup fold = [&] { parts_->tables.placeholders.fold(); };
   if (is_overfull && parts_->tables.drop_unneeded) parts_->tables.drop_unneeded();
-  parts_->copying.findings.shed();
-  parts_->memo_claims.shed();
-  parts_->regions.drop_bytes();
-  parts_->copying.trees.shed();
-  parts_->tables.directory.drop_cache();
-  parts_->tables.routes.yield_large();
-  parts_->tables.directory.spend_thunks();
+  for (const std::unique_ptr<Component>& component : parts_->components) component->shed();
   if (!is_overfull && parts_->collection.task_bytes() > parts_->tables.heap.limit_bytes() / 2) return;
   absl::flat_hash_set<uint64_t> spared = parts_->tables.holds.known_in_flight();
   parts_->collection.remains().spare(spared);
@@ -512,13 +505,14 @@ std::string GlobalHeap::standstill(std::optional<machine::TaskId> root) {
 }
 
 Innards GlobalHeap::innards() {
-  return {parts_->tables,
-          parts_->severances,
-          parts_->copying,
-          parts_->regions,
-          parts_->demands,
-          parts_->constants,
-          [this](uint32_t code) { return parts_->constant(parts_->tables.code.at(code)); }};
+  std::vector<Component*> components;
+  for (const std::unique_ptr<Component>& component : parts_->components)
+    components.push_back(component.get());
+  return {
+      parts_->tables,    parts_->severances,
+      parts_->copying,   parts_->regions,
+      parts_->demands,   std::move(components),
+      parts_->constants, [this](uint32_t code) { return parts_->constant(parts_->tables.code.at(code)); }};
 }
 
 void GlobalHeap::collect() { parts_->tables.heap.collect(true); }

@@ -34,6 +34,7 @@
 #include "machine/interceptor.h"
 #include "machine/opener.h"
 #include "machine/private_thunks.h"
+#include "machine/remote_kind.h"
 #include "machine/sampler.h"
 #include "machine/saved_task.h"
 #include "machine/spark_pool.h"
@@ -174,9 +175,8 @@ class Machine : private heap::Roots {
   [[nodiscard]] Value inspect(Value value) const;
   // Likewise, but every Cell gives kSpentKey. It is for those who pass nothing on: see Note [Cells].
   [[nodiscard]] Value peek(Value value) const;
-  // An object that blocks whoever enters it. The caller fills pointer(i) and raw(i); header().extra() is
-  // `subkind`.
-  Value make_remote(uint32_t pointers, uint32_t raws, uint8_t subkind = 0);
+  // An object that blocks whoever enters it. The caller fills pointer(i) and raw(i).
+  Value make_remote(uint32_t pointers, uint32_t raws, RemoteKind kind = RemoteKind::Placeholder);
   // Takes a thunk that nobody has entered away from the evaluators, and gives the header that it had. It is
   // then a blackhole of kClaimant, with its variables intact. Call resolve() or unclaim() soon, and before
   // the next safe point: whoever enters it meanwhile spins.

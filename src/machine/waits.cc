@@ -167,10 +167,9 @@ void Machine::poll_requests(Evaluator& self) {
   serve_requests(self);
 }
 
-Value Machine::make_remote(uint32_t pointers, uint32_t raws, uint8_t subkind) {
+Value Machine::make_remote(uint32_t pointers, uint32_t raws, RemoteKind kind) {
   LAZULI_CHECK_JOB(pointers <= kMaxFields && raws < kMaxFields);
-  const Value remote = heap_.allocate(
-      Header::make(Kind::Remote, abi::address(abi::Stub::Blocked), pointers, raws + 1, subkind));
+  const Value remote = heap_.allocate(remote_header(kind, pointers, raws));
   remote.raw(raws) = Value{}.bits;
   return remote;
 }

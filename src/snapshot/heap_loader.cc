@@ -57,7 +57,7 @@ class HeapLoader {
     }
     loaded_.stand_ins.resize(index.varint());
     for (Value& stand_in : loaded_.stand_ins) {
-      stand_in = machine_.make_remote(0, 1, kStandInSubkind);
+      stand_in = machine_.make_remote(0, 1, machine::RemoteKind::StandIn);
       stand_in.raw(0) = 0;  // No placeholder's id.
     }
     read_tasks(index);

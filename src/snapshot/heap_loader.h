@@ -10,8 +10,6 @@
 
 namespace lazuli::snapshot {
 
-inline constexpr uint8_t kStandInSubkind = 6;
-
 // Its Values are valid until the next collection.
 struct LoadedHeap {
   std::vector<Value> values;

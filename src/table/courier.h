@@ -1,7 +1,7 @@
 // What tables ask of the other nodes of a job. All of it only saves time.
 //
 // Any evaluator may call, from inside a run. A result is what the task enters before it goes on: an
-// immediate, or a Remote of kWaitSubkind, which has no pointers and may be resolved to Value{} at any time.
+// immediate, or a RemoteKind::TableWait, which has no pointers and may be resolved to Value{} at any time.
 #pragma once
 
 #include <cstdint>
@@ -12,7 +12,6 @@
 
 namespace lazuli::table {
 
-inline constexpr uint8_t kWaitSubkind = 4;
 inline constexpr Value kPlaced = Value::nullary(1);
 inline constexpr Value kNotYet = Value::nullary(2);
 

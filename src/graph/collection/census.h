@@ -38,11 +38,12 @@
 #include "graph/codec/regions/regions.h"
 #include "graph/collection/claims.h"
 #include "graph/hints/copies/copying.h"
+#include "graph/names/component.h"
 #include "graph/names/tables.h"
 
 namespace lazuli::graph {
 
-class Census {
+class Census final : public Component {
  public:
   Census(Tables& tables, Regions& regions, Copying& copying)
       : tables_(tables), regions_(regions), copying_(copying) {}
@@ -56,13 +57,16 @@ class Census {
   void on_item(ByteReader& in, PeerId from);
   // An eviction's collection takes what is held for the placeholders that replace it, so it is not exact.
   void on_eviction();
-  void on_peer_lost(PeerId peer);
   // May collect. Returns when to call it again.
   Time step(Time now);
 
   // The steps of a major collection: before the doubted holds are traced, and with what only holds kept.
   void note_unreached(const heap::Collector& collector);
   void note_held(size_t bytes);
+
+  void on_peer_lost(PeerId peer) override;
+  void shed() override {}
+  void save(Exports& /*exports*/) override {}
 
  private:
   enum class Kind : uint8_t { Claims, Wave, Echo, End };

@@ -14,18 +14,17 @@
 #include "graph/collection/census.h"
 #include "graph/collection/remains.h"
 #include "graph/hints/copies/thunk_copies.h"
+#include "graph/names/component.h"
 #include "graph/names/tables.h"
 #include "graph/repair/dropped_inputs.h"
 #include "graph/repair/reruns.h"
 
 namespace lazuli::graph {
 
-class Collection : private heap::Roots {
+class Collection final : public Component, private heap::Roots {
  public:
   Collection(Tables& tables, Regions& regions, ThunkCopies& thunks, Reruns& reruns,
              DroppedInputs& dropped_inputs, Census& census);
-  Collection(const Collection&) = delete;
-  Collection& operator=(const Collection&) = delete;
   ~Collection() override;
 
   // Something has become garbage that may keep other nodes busy.
@@ -40,6 +39,10 @@ class Collection : private heap::Roots {
   // Other nodes wait for this one to find its garbage, so it collects even if it has room, for a small share
   // of its time. Returns when to call it again.
   Time step(Time now);
+
+  void on_peer_lost(PeerId /*peer*/) override { hurry(); }
+  void shed() override {}
+  void save(Exports& /*exports*/) override {}
 
  private:
   enum class Phase : uint8_t { Roots, Undoubted, Held, Cache, Recipes };

@@ -15,8 +15,7 @@ Placeholder& Placeholders::make(const Placeholder& record, Value route) {
 }
 
 Placeholder* Placeholders::of(Value value) {
-  if (value.is_evaluated() || value.kind() != Kind::Remote || value.header().extra() != 0) return nullptr;
-  return records_.find(value.raw(0));
+  return machine::remote_kind(value) == RemoteKind::Placeholder ? records_.find(value.raw(0)) : nullptr;
 }
 
 std::shared_ptr<Frontier> Placeholders::add_frontier(Frontier frontier) {
@@ -71,7 +70,7 @@ void Placeholders::resolve(Placeholder& record, Value value) {
 }
 
 Value Placeholders::make_tripwire(Value value, Value next) {
-  const Value remote = machine_.make_remote(2, 0, Tripwire::kSubkind);
+  const Value remote = machine_.make_remote(2, 0, RemoteKind::Tripwire);
   remote.pointer(0) = value;
   remote.pointer(1) = next;
   tripwires_.add({remote});

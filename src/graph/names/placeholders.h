@@ -24,15 +24,13 @@
 
 namespace lazuli::graph {
 
+using machine::RemoteKind;
+
 // A Remote that already has its value, which was fetched before it was needed. Entering it shows that a
 // reader has come there, so it is time to fetch more. Its value is always evaluated: one that led to a
 // placeholder would hide it from whatever brings its value, and could be taken for that value.
 struct Tripwire {
-  static constexpr uint8_t kSubkind = 1;
-
-  static bool is(Value value) {
-    return !value.is_evaluated() && value.kind() == Kind::Remote && value.header().extra() == kSubkind;
-  }
+  static bool is(Value value) { return machine::remote_kind(value) == RemoteKind::Tripwire; }
   static Value value(Value tripwire) { return follow(tripwire.pointer(0)); }
   static Value past(Value any) { return is(any) ? value(any) : any; }
   static Value next(Value tripwire) { return follow(tripwire.pointer(1)); }

@@ -11,6 +11,7 @@
 
 #include "graph/host.h"
 #include "graph/names/code_table.h"
+#include "graph/names/component.h"
 #include "graph/names/copies.h"
 #include "graph/names/directory.h"
 #include "graph/names/holds.h"
@@ -22,7 +23,7 @@
 
 namespace lazuli::graph {
 
-struct Tables {
+struct Tables final : public Component {
   Tables(Options given, machine::Machine& evaluator, Host& owner)
       : options(std::move(given)), machine(evaluator), host(owner) {}
 
@@ -36,6 +37,10 @@ struct Tables {
   Placeholder* placeholder_at(Entry entry) {
     return entry == kNoEntry ? nullptr : placeholders.of(directory.value(entry));
   }
+
+  void on_peer_lost(PeerId peer) override;
+  void shed() override;
+  void save(Exports& exports) override;
 
   const Options options;
   machine::Machine& machine;

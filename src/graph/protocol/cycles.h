@@ -21,6 +21,7 @@
 #include <vector>
 
 #include "graph/codec/messages.h"
+#include "graph/names/component.h"
 #include "graph/names/tables.h"
 #include "graph/protocol/demands.h"
 #include "graph/protocol/fetcher.h"
@@ -28,7 +29,7 @@
 
 namespace lazuli::graph {
 
-class Cycles {
+class Cycles final : public Component {
  public:
   Cycles(Tables& tables, Fetcher& fetcher, Demands& demands)
       : tables_(tables), fetcher_(fetcher), demands_(demands) {}
@@ -39,6 +40,11 @@ class Cycles {
   // As in GlobalHeap.
   std::string standstill(std::optional<machine::TaskId> root);
   void set_wait_for_turns(Duration total) { standstill_.set_wait_for_turns(total); }
+
+  // A probe ends with the request that it follows.
+  void on_peer_lost(PeerId /*peer*/) override {}
+  void shed() override {}
+  void save(Exports& /*exports*/) override {}
 
  private:
   struct Timer {

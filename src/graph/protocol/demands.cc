@@ -112,6 +112,18 @@ void Demands::on_peer_lost(PeerId peer) {
   }
 }
 
+// Each borrowed spark, also if its write-back may still be on its way.
+void Demands::save(Exports& exports) {
+  const auto add_spark = [&](PeerId lender, Id request, const heap::Handle& value) {
+    exports.add_reader(lender);
+    exports.add_export(ExportName::of_spark(lender, request), value.get());
+  };
+  for (const Id id : demands_.ids()) {
+    if (const Demand& one = demands_[id]; one.is_spark) add_spark(one.peer, one.fetch.request, one.value);
+  }
+  for (const auto& [packet, one] : unacknowledged_) add_spark(one.lender, one.request, one.value);
+}
+
 void Demands::on_woken(Id id) {
   if (demands_.find(id) != nullptr) make_ready(id);
 }

@@ -30,13 +30,14 @@
 #include "graph/hints/reading/guesses.h"
 #include "graph/hints/reading/planner.h"
 #include "graph/hints/reading/redirects.h"
+#include "graph/names/component.h"
 #include "graph/names/tables.h"
 #include "graph/protocol/fetcher.h"
 #include "graph/repair/milestones.h"
 
 namespace lazuli::graph {
 
-class Demands {
+class Demands final : public Component {
  public:
   Demands(Tables& tables, Regions& regions, Copying& copying, Guesses& guesses, Packer& packer,
           Fetcher& fetcher)
@@ -54,7 +55,6 @@ class Demands {
   // Returns whether it cancelled a loan.
   bool on_cancel(PeerId from, Id request);
   void on_acknowledged(PeerId from, uint64_t packet) { unacknowledged_.erase({from, packet}); }
-  void on_peer_lost(PeerId peer);
   void on_woken(Id id);
 
   // Returns when to call it again. May collect.
@@ -62,16 +62,11 @@ class Demands {
 
   // What a request waits for, if it is still open.
   std::optional<Value> awaited(PeerId from, Id request);
-  // Calls `visit` with the lender, the request and the value of each borrowed spark, also if its
-  // write-back may still be on its way.
-  template <typename Visit>
-  void for_each_spark(const Visit& visit) {
-    for (const Id id : demands_.ids()) {
-      if (const Demand& one = demands_[id]; one.is_spark) visit(one.peer, one.fetch.request, one.value.get());
-    }
-    for (const auto& [packet, one] : unacknowledged_) visit(one.lender, one.request, one.value.get());
-  }
   [[nodiscard]] size_t size() const { return demands_.size(); }
+
+  void on_peer_lost(PeerId peer) override;
+  void shed() override {}
+  void save(Exports& exports) override;
 
  private:
   enum class Stage : uint8_t {

@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "graph/names/component.h"
 #include "graph/names/tables.h"
 #include "machine/spill/bales.h"
 
@@ -25,7 +26,7 @@ namespace lazuli::graph {
 
 class Fetcher;
 
-class Deposits {
+class Deposits final : public Component {
  public:
   Deposits(Tables& tables, Fetcher& fetcher);
 
@@ -44,9 +45,12 @@ class Deposits {
 
   // Throws Error on malformed input.
   void on_item(ByteReader& in, PeerId from);
-  void on_peer_lost(PeerId peer);
   // May collect.
   void step();
+
+  void on_peer_lost(PeerId peer) override;
+  void shed() override {}
+  void save(Exports& /*exports*/) override {}
 
  private:
   enum class Kind : uint8_t { Put, Kept, Refused, Hindered };  // The last is refused for a full disk.

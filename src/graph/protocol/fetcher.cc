@@ -8,7 +8,6 @@
 #include "graph/hints/reading/read_ahead.h"
 #include "graph/hints/reading/redirects.h"
 #include "graph/repair/sightings.h"
-#include "machine/spill/objects.h"
 
 namespace lazuli::graph {
 
@@ -26,14 +25,32 @@ constexpr uint8_t kMaxRounds = 8;
 }  // namespace
 
 void Fetcher::want(Value remote, bool demanded, uint64_t task) {
-  if (machine::is_spilled(remote)) return want_spilled_(remote, demanded);
-  if (Reference::is(remote)) return buyer_.want(remote, task);
-  if (Tripwire::is(remote)) {
-    const Value next = Tripwire::next(remote);
-    tables_.machine.resolve(remote, Tripwire::value(remote));
-    return fetch_ahead(tables_.placeholders.of(next), true);
+  const std::optional<RemoteKind> kind = machine::remote_kind(remote);
+  if (!kind) return;
+  switch (*kind) {
+    case RemoteKind::Placeholder:
+      return want(tables_.placeholders.of(remote), demanded, task);
+    case RemoteKind::Tripwire: {
+      const Value next = Tripwire::next(remote);
+      tables_.machine.resolve(remote, Tripwire::value(remote));
+      return fetch_ahead(tables_.placeholders.of(next), true);
+    }
+    case RemoteKind::Reference:
+      return buyer_.want(remote, task);
+    case RemoteKind::Receipt:
+    case RemoteKind::BaleEntry:
+      return want_spilled_(remote, demanded);
+    // Their owners resolve these unasked.
+    case RemoteKind::Share:
+    case RemoteKind::TableWait:
+    case RemoteKind::FindingWait:
+    case RemoteKind::StandIn:
+    case RemoteKind::Card:
+      return;
   }
-  Placeholder* record = tables_.placeholders.of(remote);
+}
+
+void Fetcher::want(Placeholder* record, bool demanded, uint64_t task) {
   if (record == nullptr) return;
   // Until a recipe is used, only a spark that is garbage can get there.
   if (record->is_let_go && !demanded && tables_.counters.repairs == 0) return;

@@ -30,6 +30,7 @@
 #include "graph/codec/packets/unpacker.h"
 #include "graph/hints/reading/purses.h"
 #include "graph/hints/reading/read_ahead.h"
+#include "graph/names/component.h"
 #include "graph/names/tables.h"
 #include "graph/protocol/regions/buyer.h"
 #include "graph/repair/open_ways.h"
@@ -38,7 +39,7 @@
 
 namespace lazuli::graph {
 
-class Fetcher {
+class Fetcher final : public Component {
  public:
   Fetcher(Tables& tables, Reruns& reruns, Unpacker& unpacker, Buyer& buyer)
       : tables_(tables), reruns_(reruns), unpacker_(unpacker), buyer_(buyer) {}
@@ -66,7 +67,6 @@ class Fetcher {
   void on_decline(ByteReader& in, PeerId from);
   // As in GlobalHeap.
   bool take_back(PeerId borrower);
-  void on_peer_lost(PeerId peer);
 
   // For the placeholders that a loan has left.
   void on_loan(Frontier frontier) { purses_.add(std::move(frontier), {}); }
@@ -77,6 +77,10 @@ class Fetcher {
   std::vector<Id> take_repairs() { return std::exchange(repairs_, {}); }
   // Whether a value has been given up as lost since the last call.
   bool take_loss() { return std::exchange(has_loss_, false); }
+
+  void on_peer_lost(PeerId peer) override;
+  void shed() override {}
+  void save(Exports& /*exports*/) override {}
 
  private:
   struct Reply {
@@ -90,6 +94,7 @@ class Fetcher {
     Fetch fetch;
   };
 
+  void want(Placeholder* record, bool demanded, uint64_t task);
   [[nodiscard]] bool is_doomed(const Placeholder& record) const;
   bool may_ask_unwanted(const Placeholder* record);
   Placeholder* open_record(Id request, PeerId peer);

@@ -13,21 +13,25 @@
 
 #include "base/bytes.h"
 #include "graph/names/address.h"
+#include "graph/names/component.h"
 
 namespace lazuli::graph {
 
 struct Tables;
 
-class Severances {
+class Severances final : public Component {
  public:
   explicit Severances(Tables& tables) : tables_(tables) {}
 
-  void on_peer_lost(PeerId peer) { open_[peer] = {.number = ++breaks_}; }
   void on_contact(PeerId peer);
   // These two throw Error on malformed input.
   void on_notice(ByteReader& in, PeerId from);
   void on_answer(ByteReader& in, PeerId from);
   [[nodiscard]] std::vector<PeerId> unaware_peers() const;
+
+  void on_peer_lost(PeerId peer) override { open_[peer] = {.number = ++breaks_}; }
+  void shed() override {}
+  void save(Exports& /*exports*/) override {}
 
  private:
   struct Break {

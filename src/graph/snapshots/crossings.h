@@ -44,7 +44,7 @@
 namespace lazuli::graph {
 
 // It changes nothing.
-class CrossingsWriter {
+class CrossingsWriter final : private Exports {
  public:
   // Makes a value a root of the part, and numbers it.
   using Keep = std::function<uint64_t(Value)>;
@@ -61,7 +61,8 @@ class CrossingsWriter {
 
  private:
   void add_trees();
-  void add_export(ExportName name, Value value);
+  void add_export(ExportName name, Value value) override;
+  void add_reader(PeerId reader) override { readers_.insert(reader); }
   void add_import(ImportRole role, Value route, PeerId exporter, ExportName name);
   void write_name(ByteWriter& out, ExportName name);
   void write_peer(ByteWriter& out, PeerId peer);

@@ -12,7 +12,7 @@
 
 #include <cstdint>
 
-#include "graph/names/address.h"
+#include "graph/names/component.h"
 
 namespace lazuli::graph {
 
@@ -20,17 +20,5 @@ enum LinkKind : uint8_t { kRecipeLink, kRunLink, kForkLink };
 
 // A constant's name has the number of its code. One that has only a route has no name.
 enum ImportRole : uint8_t { kValueImport, kLoanImport, kSparkImport, kConstantImport, kRouteImport };
-
-struct ExportName {
-  static ExportName of(Address address) { return {address.origin, address.slot, 0}; }
-  static ExportName of_spark(PeerId lender, uint64_t request) { return {lender, request, 1}; }
-  static ExportName of_piece(PeerId home, uint64_t region, uint64_t piece) {
-    return {home, region, 2 + piece};
-  }
-
-  PeerId peer = kSelf;
-  uint64_t number = 0;
-  uint64_t sort = 0;
-};
 
 }  // namespace lazuli::graph

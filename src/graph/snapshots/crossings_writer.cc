@@ -2,17 +2,12 @@
 #include "graph/codec/regions/reference.h"
 #include "graph/hints/copies/copying.h"
 #include "graph/names/tables.h"
-#include "graph/protocol/demands.h"
 #include "graph/snapshots/crossings.h"
 #include "graph/snapshots/crossings_format.h"
-#include "table/courier.h"
 
 namespace lazuli::graph {
 
 using Role = Placeholder::Role;
-
-// It points to the thunk whose finding it waits for.
-constexpr uint8_t kFindingWaitSubkind = 5;
 
 CrossingsWriter::CrossingsWriter(Innards heap, Keep keep) : heap_(std::move(heap)), keep_(std::move(keep)) {
   const Tables& tables = heap_.tables;
@@ -25,30 +20,7 @@ CrossingsWriter::CrossingsWriter(Innards heap, Keep keep) : heap_(std::move(heap
     }
   }
   add_trees();
-
-  std::vector<Entry> held;
-  for (const auto& [reader, entry] : tables.directory.holds()) {
-    readers_.insert(reader);
-    held.push_back(entry);
-  }
-  for (const uint64_t known : tables.holds.known_in_flight())
-    held.push_back(tables.directory.find(follow({known})));
-  std::erase(held, kNoEntry);
-  std::ranges::sort(held);
-  held.erase(std::ranges::unique(held).begin(), held.end());
-  for (const Entry entry : held)
-    add_export(ExportName::of(tables.directory.address(entry)), tables.directory.value(entry));
-
-  heap_.demands.for_each_spark([&](PeerId lender, Id request, Value value) {
-    readers_.insert(lender);
-    add_export(ExportName::of_spark(lender, request), value);
-  });
-  for_each_piece(heap_.regions, [&](uint64_t region, uint64_t piece, Value value) {
-    add_export(ExportName::of_piece(kSelf, region, piece), value);
-    // A reader may have made a placeholder of it, whose hold is in flight.
-    if (const Region* own = piece::is_exit(piece) ? heap_.regions.find({kSelf, region}) : nullptr)
-      add_export(ExportName::of(Regions::address_of_exit(*own, piece)), value);
-  });
+  for (Component* component : heap_.components) component->save(*this);
 }
 
 void CrossingsWriter::add_trees() {
@@ -88,19 +60,36 @@ void CrossingsWriter::write_peer(ByteWriter& out, PeerId peer) {
 
 Value CrossingsWriter::replace(Value remote) const {
   Tables& tables = heap_.tables;
-  if (Tripwire::is(remote)) return Tripwire::value(remote);
-  if (remote.header().extra() == table::kWaitSubkind) return {};
-  if (remote.header().extra() == kFindingWaitSubkind) return follow(remote.pointer(0));
-  if (Reference::is(remote)) {
-    // So shared data is written once, by its home.
-    const PeerId home = name_of(heap_.regions, remote).home;
-    if (home != kSelf && home != kNoPeer && !tables.links.is_suspected(home)) return remote;
-    return local_value(heap_.regions, remote).value_or(remote);
+  switch (static_cast<RemoteKind>(remote.header().extra())) {
+    case RemoteKind::Placeholder: {
+      const Placeholder* record = tables.placeholders.of(remote);
+      if (record == nullptr || record->role != Role::Overrun) return remote;
+      // The evaluation that was set aside goes on.
+      return tables.routes.find_anchor(record->route(), 0).value_or(Anchor{}).value.value_or(remote);
+    }
+    case RemoteKind::Tripwire:
+      return Tripwire::value(remote);
+    case RemoteKind::Reference: {
+      // So shared data is written once, by its home.
+      const PeerId home = name_of(heap_.regions, remote).home;
+      if (home != kSelf && home != kNoPeer && !tables.links.is_suspected(home)) return remote;
+      return local_value(heap_.regions, remote).value_or(remote);
+    }
+    case RemoteKind::TableWait:
+      return {};
+    case RemoteKind::FindingWait:
+      return follow(remote.pointer(0));
+    // The heap's writer saves what these two stand for.
+    case RemoteKind::Receipt:
+    case RemoteKind::BaleEntry:
+    // The worker has put its spark in its place.
+    case RemoteKind::Share:
+    // No value leads to these at a cut, and add_import() refuses them.
+    case RemoteKind::StandIn:
+    case RemoteKind::Card:
+      break;
   }
-  const Placeholder* record = tables.placeholders.of(remote);
-  if (record == nullptr || record->role != Role::Overrun) return remote;
-  // The evaluation that was set aside goes on.
-  return tables.routes.find_anchor(record->route(), 0).value_or(Anchor{}).value.value_or(remote);
+  return remote;
 }
 
 void CrossingsWriter::add_import(Value remote) {
@@ -109,7 +98,7 @@ void CrossingsWriter::add_import(Value remote) {
     return add_import(kValueImport, name.route, name.home == kSelf ? kNoPeer : name.home,
                       ExportName::of_piece(name.home, name.region, name.piece));
   }
-  const Placeholder* record = remote.header().extra() == 0 ? heap_.tables.placeholders.of(remote) : nullptr;
+  const Placeholder* record = heap_.tables.placeholders.of(remote);
   if (record == nullptr)
     throw Error("it holds a wait of kind {}, which cannot be written", remote.header().extra());
   const bool is_held = record->holder != kNoPeer;
@@ -130,7 +119,8 @@ void CrossingsWriter::add_import(Value remote) {
     case Role::Value:
       return add_import(kValueImport, record->route(), record->is_let_go ? kNoPeer : exporter,
                         ExportName::of(address));
-    default:
+    case Role::Overrun:
+    case Role::Branch:
       return add_import(kRouteImport, record->route(), kNoPeer, {});
   }
 }

@@ -5,11 +5,13 @@
 
 #include <cstdint>
 #include <functional>
+#include <vector>
 
 #include "heap/heap.h"
 
 namespace lazuli::graph {
 
+class Component;
 struct Copying;
 class Demands;
 class Regions;
@@ -22,6 +24,7 @@ struct Innards {
   Copying& copying;
   Regions& regions;
   Demands& demands;
+  std::vector<Component*> components;
   absl::flat_hash_map<uint32_t, heap::Handle>& constants;  // By the number of their code.
   std::function<Value(uint32_t)> constant;
 };

@@ -20,13 +20,14 @@
 
 #include "code/abi.h"
 #include "heap/old_space.h"
+#include "machine/remote_kind.h"
 
 namespace lazuli::machine {
 
 // Evaluates to Bytes. Its raw words are their number in the cellar, and their weight there.
-inline constexpr Header kReceipt = Header::make(Kind::Remote, abi::address(abi::Stub::Blocked), 0, 3, 7);
+inline constexpr Header kReceipt = remote_header(RemoteKind::Receipt, 0, 2);
 // Points to its bale's tag. Its first raw word is a Spot.
-inline constexpr Header kBaleEntry = Header::make(Kind::Remote, abi::address(abi::Stub::Blocked), 1, 2, 8);
+inline constexpr Header kBaleEntry = remote_header(RemoteKind::BaleEntry, 1, 1);
 
 // From this index on, constructors are the runtime's own, such as the links of routes. They are never baled.
 inline constexpr uint32_t kFirstOwnConstructor = 0xffff'ff00;

@@ -13,7 +13,6 @@
 namespace lazuli::sched {
 namespace {
 
-constexpr uint8_t kShareSubkind = 2;  // 1 is a graph::Tripwire.
 // Of one free variable or result. Those that all the sparks share may take kMaxFlatBytes.
 constexpr size_t kMaxItemBytes = 256;
 
@@ -83,7 +82,7 @@ std::optional<wire::Bundle> Bundles::lend(std::span<const Value> thunks, const n
   std::vector<Value> shares;
   shares.reserve(thunks.size());
   for (const Value thunk : thunks) {
-    const Value share = shares.emplace_back(machine_.make_remote(0, 1, kShareSubkind));
+    const Value share = shares.emplace_back(machine_.make_remote(0, 1, machine::RemoteKind::Share));
     share.raw(0) = 0;  // No placeholder's id.
     if (SparkQueue::is_waiting(thunk)) machine_.resolve(thunk, share);
   }

@@ -52,7 +52,7 @@ ShardCourier::~ShardCourier() { machine_.tables().set_courier(nullptr); }
 // What evaluators ask.
 
 heap::Handle ShardCourier::make_wait() {
-  return {machine_.heap(), machine_.make_remote(0, 1, table::kWaitSubkind)};
+  return {machine_.heap(), machine_.make_remote(0, 1, machine::RemoteKind::TableWait)};
 }
 
 void ShardCourier::tell_loop() {

@@ -5,14 +5,21 @@
 namespace lazuli::graph {
 namespace {
 
+struct SavedValues final : Exports {
+  void add_export(ExportName /*name*/, Value value) override {
+    count += follow(value).is_evaluated() ? 1 : 0;
+  }
+  void add_reader(PeerId /*reader*/) override {}
+
+  size_t count = 0;
+};
+
 TEST(WriteBacks, AShortSparksResultIsInItsBorrowersSnapshotsUntilTheLenderHasIt) {
   Heaps heaps(2);
   const auto saved_results = [&] {
-    size_t count = 0;
-    heaps[1].graph.innards().demands.for_each_spark([&](PeerId /*lender*/, Id /*request*/, Value value) {
-      count += follow(value).is_evaluated() ? 1 : 0;
-    });
-    return count;
+    SavedValues saved;
+    heaps[1].graph.innards().demands.save(saved);
+    return saved.count;
   };
   const heap::Handle home = heaps[0].keep(heaps[0].spark({}));
   heaps[1].machine.resolve(heaps.lend(0, 1, home.get()).get(), heaps[1].list(10'000));

@@ -19,21 +19,27 @@ PieceName name_of(Regions& regions, Value reference) {
           regions.route_of(read)};
 }
 
-void for_each_piece(Regions& regions, const std::function<void(uint64_t, uint64_t, Value)>& visit) {
-  regions.for_each([&](const Region& region) {
+// What every name that another node may have for a piece of this node's regions stands for.
+void Regions::save(Exports& exports) {
+  for_each([&](const Region& region) {
     if (!region.is_own() || region.is_cut_off) return;
-    const uint64_t slot = region.label.address.slot;
+    const auto name = [&](uint32_t piece) {
+      return ExportName::of_piece(kSelf, region.label.address.slot, piece);
+    };
     const auto show = [&](uint32_t piece) {
-      const Value reference = Reference{.card = region.card, .piece = piece}.make(regions.heap());
-      if (const std::optional<Value> value = local_value(regions, reference)) visit(slot, piece, *value);
+      const Value reference = Reference{.card = region.card, .piece = piece}.make(heap());
+      if (const std::optional<Value> value = local_value(*this, reference))
+        exports.add_export(name(piece), *value);
     };
     // Each finds those below it decoded.
     for (uint32_t piece = 0; region.is_known() && piece + 1 < region.manifest().pieces; ++piece) show(piece);
     show(piece::kRoot);
     for (uint32_t piece = piece::kFirstExit; piece != piece::kRoot; ++piece) {
-      const std::optional<Value> exit = regions.exit_at(Regions::address_of_exit(region, piece));
+      const std::optional<Value> exit = exit_at(address_of_exit(region, piece));
       if (!exit) break;
-      visit(slot, piece, *exit);
+      exports.add_export(name(piece), *exit);
+      // A reader may have made a placeholder of it, whose hold is in flight.
+      exports.add_export(ExportName::of(address_of_exit(region, piece)), *exit);
     }
   });
 }

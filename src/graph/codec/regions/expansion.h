@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <optional>
 
 #include "code/object.h"
@@ -23,8 +22,5 @@ struct PieceName {
 // What a reference stands for, if its piece is here. Further references may lie below that.
 std::optional<Value> local_value(Regions& regions, Value reference);
 PieceName name_of(Regions& regions, Value reference);
-// Shows what every name that another node may have for a piece of this node's regions stands for.
-void for_each_piece(Regions& regions,
-                    const std::function<void(uint64_t region, uint64_t piece, Value)>& visit);
 
 }  // namespace lazuli::graph

@@ -7,17 +7,15 @@
 #include <bit>
 #include <cstdint>
 
-#include "code/abi.h"
 #include "code/object.h"
 #include "graph/codec/regions/format.h"
 #include "graph/names/address.h"
 #include "heap/heap.h"
+#include "machine/remote_kind.h"
 
 namespace lazuli::graph {
 
 class Region;
-
-inline constexpr uint8_t kRegionSubkind = 3;
 
 // Stands for a region on this node, which lives as long as it does. It is always old, and never entered.
 struct Card {
@@ -30,8 +28,7 @@ struct Card {
     kPointers,
   };
 
-  static constexpr Header kHeader =
-      Header::make(Kind::Remote, abi::address(abi::Stub::Blocked), kPointers, 2, kRegionSubkind);
+  static constexpr Header kHeader = remote_header(machine::RemoteKind::Card, kPointers, 1);
 
   static bool is(Value value) { return !value.is_evaluated() && value.header() == kHeader; }
   static Region& region(Value card) { return *std::bit_cast<Region*>(card.raw(0)); }
@@ -46,8 +43,7 @@ struct Card {
 // Stands for the root, a piece or an exit of a region.
 struct Reference {
   static constexpr uint32_t kPointers = 4;
-  static constexpr Header kHeader =
-      Header::make(Kind::Remote, abi::address(abi::Stub::Blocked), kPointers, 3, kRegionSubkind);
+  static constexpr Header kHeader = remote_header(machine::RemoteKind::Reference, kPointers, 2);
 
   Value card;
   uint32_t piece = piece::kRoot;

@@ -339,7 +339,7 @@ void Regions::cut_off(Region& region) {
   by_address_.erase(region.label.address);
 }
 
-void Regions::drop_bytes() {
+void Regions::shed() {
   for_each([](Region& region) {
     if (!region.is_own() && !region.is_cut_off && !region.is_due) region.drop_bytes();
   });

@@ -37,6 +37,7 @@
 #include "graph/codec/regions/reference.h"
 #include "graph/codec/regions/region.h"
 #include "graph/names/code_table.h"
+#include "graph/names/component.h"
 #include "graph/names/directory.h"
 #include "machine/opener.h"
 
@@ -45,7 +46,7 @@ namespace lazuli::graph {
 class Decoder;
 struct Tables;
 
-class Regions : public machine::Opener {
+class Regions final : public Component, public machine::Opener {
  public:
   // They are tiny where a test has fixed the size of packets.
   struct Sizes {
@@ -60,8 +61,6 @@ class Regions : public machine::Opener {
   };
 
   explicit Regions(Tables& tables);
-  Regions(const Regions&) = delete;
-  Regions& operator=(const Regions&) = delete;
   ~Regions() override;
 
   // Decodes a reference's piece, if that is here.
@@ -134,8 +133,6 @@ class Regions : public machine::Opener {
     for (const std::unique_ptr<Region>& region : all_) visit(*region);
   }
 
-  // Drops the bytes that can be fetched again.
-  void drop_bytes();
   // What turns the roots that have been decoded back into references.
   std::vector<heap::Heap::Substitution> evictions(const absl::flat_hash_set<uint64_t>& spared);
   // Whether they have grown so much that a major collection should look for dead ones.
@@ -146,6 +143,11 @@ class Regions : public machine::Opener {
   bool trace_rooted(heap::Collector& collector);
   void cut_off_unreached(const heap::Collector& collector);
   void sweep(const heap::Collector& collector);
+
+  // It sheds the bytes that can be fetched again. Buyer cuts off the regions of a lost peer.
+  void on_peer_lost(PeerId /*peer*/) override {}
+  void shed() override;
+  void save(Exports& exports) override;
 
  private:
   // Since a seal last succeeded.

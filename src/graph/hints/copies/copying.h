@@ -11,11 +11,12 @@
 #include "graph/hints/copies/sampler.h"
 #include "graph/hints/copies/thunk_copies.h"
 #include "graph/hints/copies/tree_recipes.h"
+#include "graph/names/component.h"
 #include "graph/names/tables.h"
 
 namespace lazuli::graph {
 
-struct Copying {
+struct Copying final : public Component {
   explicit Copying(Tables& given) : tables(given) {
     if (tables.options.has_peers && tables.options.self == tables.options.root) sampler.await_sparks();
   }
@@ -39,6 +40,17 @@ struct Copying {
     if (tree.address.origin != kSelf)
       thunks.keep({tree.value, tree.address, tree.address.origin}, /*is_new=*/true);
   }
+
+  // A snapshot has its own section for trees.
+  void on_peer_lost(PeerId peer) override {
+    findings.exchange().on_peer_lost(tables.links.peer(peer));
+    trees.on_peer_lost(peer);
+  }
+  void shed() override {
+    findings.shed();
+    trees.shed();
+  }
+  void save(Exports& /*exports*/) override {}
 
   Tables& tables;
   Costs costs{tables.options.code.size()};

@@ -102,7 +102,7 @@ std::optional<Value> Findings::intercept(Value thunk, Header header) {
     return value;
   }
   if (found.is_marked && is_claimed(*key, exchange_.now())) {
-    const Value remote = tables_.machine.make_remote(1, 0, kWaitSubkind);
+    const Value remote = tables_.machine.make_remote(1, 0, RemoteKind::FindingWait);
     remote.pointer(0) = thunk;
     const std::scoped_lock lock(lock_);
     waits_.push_back({remote, *key});

@@ -37,8 +37,6 @@ struct Tables;
 
 class Findings : private machine::Interceptor, private heap::Roots {
  public:
-  static constexpr uint8_t kWaitSubkind = 5;
-
   Findings(Tables& tables, Costs& costs, TreeRecipes& trees);
   ~Findings() override;
 

@@ -32,11 +32,12 @@
 #include "graph/hints/copies/grown_names.h"
 #include "graph/hints/copies/sampler.h"
 #include "graph/hints/copies/thunk_copies.h"
+#include "graph/names/component.h"
 #include "graph/names/tables.h"
 
 namespace lazuli::graph {
 
-class Overruns : private heap::Roots {
+class Overruns final : public Component, private heap::Roots {
  public:
   Overruns(Tables& tables, Costs& costs, Sampler& sampler, ThunkCopies& thunks);
   ~Overruns() override;
@@ -52,6 +53,11 @@ class Overruns : private heap::Roots {
   [[nodiscard]] bool can_stop(Value thunk) const;
   std::optional<Value> set_aside(Value thunk);
   Placeholder& ask_for(Value thunk, Value begun, PeerId holder, Value route);
+
+  // What it has stopped is a placeholder like any other.
+  void on_peer_lost(PeerId /*peer*/) override {}
+  void shed() override {}
+  void save(Exports& /*exports*/) override {}
 
  private:
   //   kOpen --has no name--> kNameless --those that need it overrun--> kCutOff --goes on--> kDuplicate

@@ -104,8 +104,8 @@ void EntryClaims::on_claim(Digest key, uint64_t table, const Claim& claim) {
   out.varint(first.slot);
 }
 
-void EntryClaims::on_peer_lost(const net::Peer& peer) {
-  absl::erase_if(claims_, [&](const auto& each) { return each.second.node == peer; });
+void EntryClaims::on_peer_lost(PeerId peer) {
+  absl::erase_if(claims_, [&](const auto& each) { return each.second.node == tables_.links.peer(peer); });
 }
 
 Time EntryClaims::step(Time now) {

@@ -22,21 +22,24 @@
 #include "graph/hints/copies/costs.h"
 #include "graph/hints/copies/overruns.h"
 #include "graph/hints/memo/shared_tables.h"
+#include "graph/names/component.h"
 #include "graph/names/tables.h"
 
 namespace lazuli::graph {
 
-class EntryClaims : private heap::Roots {
+class EntryClaims final : public Component, private heap::Roots {
  public:
   EntryClaims(Tables& tables, Costs& costs, SharedTables& shared, Overruns& overruns);
   ~EntryClaims() override;
 
   // It needs no pause. Returns whether step() is due. Throws Error on malformed input.
   bool on_letter(const net::Peer& from, std::string_view letter);
-  void on_peer_lost(const net::Peer& peer);
   // Returns when to call it again, unless tasks run.
   Time step(Time now);
-  void shed() { kept_.clear(); }
+
+  void on_peer_lost(PeerId peer) override;
+  void shed() override { kept_.clear(); }
+  void save(Exports& /*exports*/) override {}
 
  private:
   // A letter is any number of these, each with a key.

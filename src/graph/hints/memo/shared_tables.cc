@@ -12,15 +12,14 @@ constexpr Duration kRestPerTable = 2us;
 
 }  // namespace
 
-SharedTables::SharedTables(const Options& options, Host& host, Counters& counters, memo::Service& service)
-    : options_(options), host_(host), counters_(counters), service_(service) {
-  service_.set_origin(options.self.bytes(), host.now());
+SharedTables::SharedTables(Tables& tables) : tables_(tables), service_(tables.machine.memo()) {
+  service_.set_origin(tables.options.self.bytes(), tables.host.now());
 }
 
 void SharedTables::set_nodes(std::vector<net::Peer> nodes) {
   std::ranges::sort(nodes);
   for (const net::Peer& node : std::exchange(nodes_, std::move(nodes))) {
-    if (!std::ranges::binary_search(nodes_, node)) on_peer_lost(node);
+    if (!std::ranges::binary_search(nodes_, node)) forget(node);
   }
 }
 
@@ -31,14 +30,16 @@ SharedTables::Shared& SharedTables::share(std::string_view name) {
   if (shared.table != nullptr && shared.table->is_shared) return shared;
   shared.exchange.reset();
   shared.table = service_.share(name);
-  shared.costed_at = host_.now();
+  shared.costed_at = tables_.host.now();
   ByteWriter heading;
   heading.byte(static_cast<uint8_t>(Letter::kMemoTable));
   heading.sized(name);
-  shared.exchange = std::make_unique<EntryExchange>(options_, host_, counters_, shared.table->entries,
-                                                    heading.take(), /*is_maker=*/maker == options_.self);
+  shared.exchange =
+      std::make_unique<EntryExchange>(tables_.options, tables_.host, tables_.counters, shared.table->entries,
+                                      heading.take(), /*is_maker=*/maker == tables_.options.self);
   // The maker cannot tell that its function has left it.
-  if (options_.self == options_.root && maker != options_.self && std::ranges::binary_search(nodes_, maker))
+  if (tables_.options.self == tables_.options.root && maker != tables_.options.self &&
+      std::ranges::binary_search(nodes_, maker))
     shared.exchange->welcome(maker);
   return shared;
 }
@@ -50,7 +51,7 @@ void SharedTables::on_letter(const net::Peer& from, std::string_view letter) {
     share(name).exchange->on_letter(from, in.rest());
 }
 
-void SharedTables::on_peer_lost(const net::Peer& peer) {
+void SharedTables::forget(const net::Peer& peer) {
   for (const auto& [number, shared] : shared_) shared.exchange->on_peer_lost(peer);
 }
 
@@ -67,7 +68,7 @@ void SharedTables::empty_outboxes(Shared& shared, Time now) {
   if (made > 0)
     shared.cost = (now - std::exchange(shared.costed_at, now)) * std::ssize(shared.table->outboxes) / made;
   shared.exchange->note_use(made > 0 ? 1 : 0, shared.cost * read);
-  counters_.memo_entries_read += read;
+  tables_.counters.memo_entries_read += read;
 }
 
 Time SharedTables::push(Time now) {
@@ -87,8 +88,8 @@ Time SharedTables::push(Time now) {
 }
 
 void SharedTables::drop_unheld() {
-  if (shared_.empty() || host_.now() < drop_at_) return;
-  drop_at_ = host_.now() + kRestPerTable * std::ssize(shared_);
+  if (shared_.empty() || tables_.host.now() < drop_at_) return;
+  drop_at_ = tables_.host.now() + kRestPerTable * std::ssize(shared_);
   absl::erase_if(shared_, [&](const auto& each) {
     const Shared& shared = each.second;
     const bool is_dropped = !shared.table->is_shared;

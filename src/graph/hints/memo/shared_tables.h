@@ -10,13 +10,15 @@
 #include <vector>
 
 #include "graph/hints/entries/entry_exchange.h"
+#include "graph/names/component.h"
+#include "graph/names/tables.h"
 #include "memo/service.h"
 
 namespace lazuli::graph {
 
-class SharedTables {
+class SharedTables final : public Component {
  public:
-  SharedTables(const Options& options, Host& host, Counters& counters, memo::Service& service);
+  explicit SharedTables(Tables& tables);
 
   // The job's nodes.
   void set_nodes(std::vector<net::Peer> nodes);
@@ -26,11 +28,14 @@ class SharedTables {
 
   // After its first byte, a letter has the table's name. Throws Error on malformed input.
   void on_letter(const net::Peer& from, std::string_view letter);
-  void on_peer_lost(const net::Peer& peer);
   // As in EntryExchange.
   Time push(Time now);
   // In a pause.
   void drop_unheld();
+
+  void on_peer_lost(PeerId peer) override { forget(tables_.links.peer(peer)); }
+  void shed() override {}
+  void save(Exports& /*exports*/) override {}
 
  private:
   struct Shared {
@@ -40,12 +45,11 @@ class SharedTables {
     Time costed_at{};
   };
 
+  void forget(const net::Peer& peer);
   Shared& share(std::string_view name);
   void empty_outboxes(Shared& shared, Time now);
 
-  const Options& options_;
-  Host& host_;
-  Counters& counters_;
+  Tables& tables_;
   memo::Service& service_;
   std::vector<net::Peer> nodes_;
   absl::btree_map<uint64_t, Shared> shared_;

@@ -19,6 +19,7 @@
 
 #include "base/time.h"
 #include "graph/hints/placement/inputs.h"
+#include "graph/names/component.h"
 #include "heap/heap.h"
 
 namespace lazuli::graph {
@@ -27,11 +28,9 @@ struct Tables;
 
 bool is_hand(Value input);
 
-class Hands : private heap::Roots {
+class Hands final : public Component, private heap::Roots {
  public:
   explicit Hands(Tables& tables);
-  Hands(const Hands&) = delete;
-  Hands& operator=(const Hands&) = delete;
   ~Hands() override;
 
   bool has_hand(Value spark, Value sibling);
@@ -40,6 +39,10 @@ class Hands : private heap::Roots {
   // `each` is the time of a spark, or zero if that is unknown.
   void deal(std::span<const Value> sparks, Duration each);
   [[nodiscard]] bool are_being_dealt(uint32_t code) const;
+
+  void on_peer_lost(PeerId /*peer*/) override {}
+  void shed() override {}
+  void save(Exports& /*exports*/) override {}
 
  private:
   class Walker;

@@ -8,21 +8,24 @@
 #include <vector>
 
 #include "graph/codec/regions/heads.h"
+#include "graph/names/component.h"
 #include "graph/names/tables.h"
 
 namespace lazuli::graph {
 
-class OwnResults : private heap::Roots {
+class OwnResults final : public Component, private heap::Roots {
  public:
   OwnResults(Tables& tables, Regions& regions, TreeRecipes& trees);
-  OwnResults(const OwnResults&) = delete;
-  OwnResults& operator=(const OwnResults&) = delete;
   ~OwnResults() override;
 
   // A spark of a list, which may be evaluated here. `code` is the number of its code.
   void watch(Value spark, uint32_t code);
   // Call it before anything is packed.
   void cut_finished();
+
+  void on_peer_lost(PeerId /*peer*/) override {}
+  void shed() override {}
+  void save(Exports& /*exports*/) override {}
 
  private:
   struct Watched {

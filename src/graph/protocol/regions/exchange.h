@@ -7,18 +7,18 @@
 #include <string_view>
 
 #include "graph/codec/regions/regions.h"
+#include "graph/names/component.h"
 #include "graph/protocol/regions/buyer.h"
 #include "graph/protocol/regions/server.h"
 
 namespace lazuli::graph {
 
-class RegionExchange {
+class RegionExchange final : public Component {
  public:
   RegionExchange(Tables& tables, Regions& regions) : tables_(tables), regions_(regions) {}
 
   // Takes what follows Item::Region. Throws Error on malformed input.
   void on_message(PeerId from, std::string_view bytes);
-  void on_peer_lost(PeerId peer);
   // Whether stream() has something to do.
   [[nodiscard]] bool is_streaming() const {
     return seals_.has_ended() || regions_.has_foreseen() || buyer_.can_spend();
@@ -32,6 +32,10 @@ class RegionExchange {
 
   Seals& seals() { return seals_; }
   Buyer& buyer() { return buyer_; }
+
+  void on_peer_lost(PeerId peer) override;
+  void shed() override {}
+  void save(Exports& /*exports*/) override {}
 
  private:
   Tables& tables_;
