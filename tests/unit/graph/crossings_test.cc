@@ -47,7 +47,7 @@ heap::Handle restore(Heaps& before, Value array, Heaps& after) {
         continue;
       }
       writer.add_import(follow(array.pointer(i)));
-      stand_ins.emplace_back(after[node].machine.make_remote(0, 1, 0)).raw(0) = 0;
+      stand_ins.emplace_back(after[node].machine.make_remote(0, 1, machine::RemoteKind::StandIn)).raw(0) = 0;
       elements.push_back(stand_ins.back());
     }
     const std::string part = writer.finish();
@@ -88,7 +88,7 @@ TEST(Crossings, ALentSelectorIsRunAgain) {
   Heaps after(1, 0, {kSpark, kFirst});
   const Value recipe = after[0].make(kFirst, {after[0].spark({})});
   const Value field = after[0].pair({}, {});
-  const Value stand_in = after[0].machine.make_remote(0, 1, 0);
+  const Value stand_in = after[0].machine.make_remote(0, 1, machine::RemoteKind::StandIn);
   stand_in.raw(0) = 0;
   CrossingsJoiner joiner(after[0].graph.innards(),
                          {{Heaps::peer(0), Heaps::peer(0)}, {Heaps::peer(1), Heaps::peer(0)}}, {});
