@@ -30,6 +30,7 @@ void add_data_commands(CLI::App& app);
 void add_cluster_commands(CLI::App& app);
 void add_server_commands(CLI::App& app);
 void add_user_commands(CLI::App& app);
+void add_backup_commands(CLI::App& app);
 void add_completion_command(CLI::App& app);
 
 // A command whose options live in an Options, and which calls `action` with them.

@@ -39,6 +39,7 @@ void add_commands(CLI::App& app, const Arguments& arguments) {
   add_cluster_commands(app);
   add_server_commands(app);
   add_user_commands(app);
+  add_backup_commands(app);
   add_completion_command(app);
   app.footer(kFooter);
 }

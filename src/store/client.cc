@@ -8,6 +8,7 @@
 #include "net/socket_transport.h"
 #include "store/encoding.h"
 #include "store/limits.h"
+#include "store/records/backup_file.h"
 #include "store/session.h"
 
 namespace lazuli::store {
@@ -81,6 +82,7 @@ class Client::Impl {
   }
 
   Session& session() { return *session_; }
+  [[nodiscard]] Hash cluster() const { return config_.id.value_or(Hash()); }
   [[nodiscard]] const std::string& user() const { return config_.credential.identity.user; }
 
   template <typename T>
@@ -298,6 +300,12 @@ void Client::accept_loss() {
   Request request;
   request.mutable_accept_loss();
   impl_->ask(request);
+}
+
+void Client::back_up(const std::filesystem::path& file) {
+  BackupDraft draft(file);
+  const auto transact = [&](const Disk::Change& change) { draft.table().transact(change); };
+  draft.finish(impl_->cluster(), impl_->run(impl_->session().back_up(draft.table(), transact)));
 }
 
 void Client::interrupt() { impl_->interrupt(); }

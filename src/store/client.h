@@ -4,6 +4,7 @@
 // Thread safety: one thread at a time, except for interrupt().
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -138,8 +139,10 @@ class Client {
   net::Identity add_user(const std::string& name);
   void revoke_user(const std::string& name);
   std::vector<User> users();
-  // Ends the warning that results may be lost.
+  // Ends the warning that results may be lost, and admits the users again.
   void accept_loss();
+  // The file gets all that was acknowledged before the call, or else does not change.
+  void back_up(const std::filesystem::path& file);
 
   NodeList nodes();
   // The sums over those jobs. The unfinished ones are oldest first.

@@ -307,6 +307,23 @@ Task<Reply> Replica::answer_member(const net::Peer& from, Request& request) {
   co_return reply;
 }
 
+Task<Reply> Replica::answer_backup(const BackUp& request) {
+  Reply reply;
+  if (request.has_copy()) {
+    reply = merger_.answer_copy(request.copy());
+  } else {
+    // Only its peers can tell it that it has gone back.
+    co_await quorum_.read({});
+    Cursor cursor;
+    *cursor.mutable_merged() = request.after();
+    cursor.set_has_gaps(true);
+    reply = ledger_.log_after(cursor);
+    reply.mutable_standing()->set_merged(merger_.has_forgotten_nothing());
+  }
+  *reply.mutable_epoch() = ledger_.epoch();
+  co_return reply;
+}
+
 Task<Reply> Replica::answer_when_serving(Request& request) {
   merger_.require_serving();
   Reply reply;
@@ -320,6 +337,8 @@ Task<Reply> Replica::answer_when_serving(Request& request) {
     case Request::kAcceptLoss:
       co_await loss_alarm_.accept();
       break;
+    case Request::kBackUp:
+      co_return co_await answer_backup(request.back_up());
     case Request::kGetInput:
       co_return co_await jobs_.input_chunk(request.get_input());
     case Request::kGetBlocks:

@@ -53,6 +53,7 @@ class Replica : public net::Process {
   Task<Reply> commit(const net::Identity& identity, const Commit& request);
   Task<Reply> answer_about_data(const net::Identity& identity, const DataRequest& request);
   Task<Reply> answer_member(const net::Peer& from, Request& request);
+  Task<Reply> answer_backup(const BackUp& request);
   Task<Reply> answer_when_serving(Request& request);
 
   Disk& disk_;

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "store/backup.h"
 #include "store/chunk_writer.h"
 #include "store/client.h"
 #include "store/rpc/replica_caller.h"
@@ -53,6 +54,9 @@ class Session : public net::Process {
   Task<> remove(Hash job);
   Task<size_t> prune(Duration age);
   Task<> sweep_uploads(Duration age);
+  Task<Epoch> back_up(Table& table, Transact transact) {
+    return copy_store(rpc_, caller_.replicas(), table, std::move(transact));
+  }
   // For the requests that need nothing but a reply. It takes a change of a user, or a deletion, through both
   // of its steps.
   Task<Reply> ask(Request request);

@@ -13,6 +13,9 @@ inline constexpr std::string_view kLossMessage =
     "missing jobs again, and repeat recent pushes, deletions and changes of users. Then end this warning "
     "with `lazuli cluster accept-loss`";
 
+inline constexpr std::string_view kUncertainMessage =
+    "the store cannot be sure until a restarted replica has heard from both of its peers";
+
 // A job whose error has one of these runs again once a repeat has brought back what it lacked.
 inline constexpr std::string_view kLostInputMessage = "the store no longer has the job's input";
 inline constexpr std::string_view kLostProgramMessage = "the job's program is no longer in the store";

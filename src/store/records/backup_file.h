@@ -1,20 +1,45 @@
-// A backup is a replica's database in one file, whose note says that it is a backup. See Note [Epochs].
+// The file that `lazuli backup` writes. One thread. All throw Error.
+//
+// It is a replica's database, whose note says that it is a backup (see Note [Epochs]), and then a seal: a
+// hash of all that, and a fixed line. SQLite ignores the seal.
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
+#include "base/descriptor.h"
 #include "base/hash.h"
-#include "store/records/disk.h"
+#include "store/records/sqlite_table.h"
 
 namespace lazuli::store {
 
 // Makes the table a backup of that epoch, which differs from every other backup.
 void write_backup_note(Table& table, const Hash& cluster, const Epoch& epoch);
 
-// Gives a replica's folder, which must exist, a checked copy of the backup. A database that is there is kept
-// as abandoned-N-store.db. Throws Error, and changes nothing, if the folder is in use, or if the file is
-// damaged, another cluster's, or no such backup.
+// A backup that is being made, in the folder FILE.draft. FILE does not change until finish().
+class BackupDraft {
+ public:
+  // Refuses to replace anything but a backup or an empty file.
+  explicit BackupDraft(std::filesystem::path file);
+  BackupDraft(const BackupDraft&) = delete;
+  BackupDraft& operator=(const BackupDraft&) = delete;
+  ~BackupDraft();
+
+  SqliteTable& table() { return table_.value(); }
+  // Once it returns, FILE survives a loss of power.
+  void finish(const Hash& cluster, const Epoch& epoch);
+
+ private:
+  const std::filesystem::path file_;
+  const std::filesystem::path folder_;
+  Descriptor claim_;
+  std::optional<SqliteTable> table_;
+};
+
+// Gives a replica's folder a checked copy of the backup, and makes the folder if need be. A database that is
+// there is kept as abandoned-N-store.db. Changes no database if the folder is in use, or if the file is
+// damaged, is no backup, or is not that cluster's.
 void make_restored_folder(const std::filesystem::path& backup, const std::filesystem::path& folder,
-                          const Hash& cluster);
+                          const std::optional<Hash>& cluster);
 
 }  // namespace lazuli::store

@@ -9,6 +9,11 @@ Debts::Summaries& Debts::summaries(bool bulky) {
   return bulky ? bulky_ : small_;
 }
 
+bool Debts::has_bulky() {
+  return std::ranges::any_of(summaries(true),
+                             [this](const auto& debt) { return ledger_.lacks(debt.second); });
+}
+
 void Debts::clear() {
   small_.clear();
   bulky_.clear();

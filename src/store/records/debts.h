@@ -28,6 +28,7 @@ class Debts {
   std::optional<Record> find(const std::string& key);
   // Up to `limit` of those that are still owed, by key, but for bulky ones.
   std::vector<Record> small(size_t limit, const std::string& after_key = {});
+  bool has_bulky();
   void clear();
 
  private:

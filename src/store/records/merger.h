@@ -65,6 +65,8 @@ class Merger {
   [[nodiscard]] bool merged() const { return is_whole() && ledger_.is_checked() && has_heard_nodes(); }
   // Never merged while it has debts, but for bulky ones.
   Standing standing();
+  // It is merged, and has no debts at all.
+  bool has_forgotten_nothing() { return standing().merged() && !debts_.has_bulky(); }
   // For an answer about only those keys.
   Standing standing_for(const Keys& keys);
   [[nodiscard]] uint64_t copied_records() const { return copied_records_; }

@@ -15,9 +15,6 @@ constexpr size_t kMaxBacklogBytes = 4 * kMaxChunkBacklogBytes;
 constexpr Duration kBacklogPause = 2ms;
 // All of a module's versions may be more than a message holds.
 constexpr size_t kWriteBackBytes = size_t{1} << 20;
-constexpr std::string_view kUncertainMessage =
-    "the store cannot be sure until a restarted replica has heard from both of its peers";
-
 // Nothing unless the record is a removal: see Note [Handing over].
 std::optional<std::set<uint64_t>> witnesses_of_removal(const Record& record) {
   if (kind_of(record.key()) == Kind::kUser) return std::set<uint64_t>();

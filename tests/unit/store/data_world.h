@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "store/records/backup_file.h"
 #include "unit/store/wiretap.h"
 
 namespace lazuli::store {
@@ -71,6 +72,16 @@ class DataWorld : public World {
     for (size_t replica = 0; replica < kReplicas; ++replica) while_down(replica);
     for (size_t replica = 0; replica < kReplicas; ++replica) store.start(replica);
     network.run_for(5s);
+  }
+  // These two are `lazuli backup`, and `lazuli restore` for all three.
+  MemoryTable back_up() {
+    MemoryTable table;
+    const auto transact = [&](const Disk::Change& change) { change(table); };
+    write_backup_note(table, Hash(), run(admin(), admin().session->back_up(table, transact)));
+    return table;
+  }
+  void restore(const MemoryTable& backup) {
+    restart_all([&](size_t replica) { store.disk(replica).table() = backup; });
   }
   // As a restore does, from a backup of a replica that had not yet copied them.
   void lose_all(Kind kind) {
