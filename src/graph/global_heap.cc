@@ -202,7 +202,7 @@ Value GlobalHeap::Parts::constant(const CodeTable::Code& code) {
   const Placeholder record{.address = {home, code.number},
                            .source = has_parent ? tables.parent : home,
                            .role = Placeholder::Role::Constant,
-                           .redirected_by = home};
+                           .state = Placeholder::Direct{.redirected_by = home}};
   handle = {tables.heap, home == kSelf
                              ? thunk
                              : tables.placeholders.make(record, tables.routes.from_recipe(thunk)).remote};

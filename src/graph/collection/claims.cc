@@ -5,8 +5,8 @@ namespace lazuli::graph {
 template <typename Visit>
 void Claims::for_each_hold(const Visit& visit) const {
   const auto see = [&](const Placeholder& record, Value object) {
-    if (record.holder != kNoPeer && record.holder != kSelf)
-      visit(Key{record.holder, record.held.origin, record.held.slot}, object);
+    if (record.hold.peer != kNoPeer && record.hold.peer != kSelf)
+      visit(Key{record.hold.peer, record.hold.address.origin, record.hold.address.slot}, object);
   };
   for (const Id id : tables_.placeholders.ids()) {
     const Placeholder& record = *tables_.placeholders.find(id);

@@ -9,11 +9,10 @@ namespace lazuli::graph {
 // The placeholder of an overrun or a recall has no address, but holds the thunk's.
 void Copies::add(Value copy, const Placeholder& record, Value route) {
   young_.push_back({copy,
-                    {.address = record.address ? record.address : record.held,
+                    {.address = record.address ? record.address : record.hold.address,
                      .source = record.source,
                      .was_dropped = true,
-                     .holder = record.holder,
-                     .held = record.held},
+                     .hold = {.peer = record.hold.peer, .address = record.hold.address}},
                     {heap_, route}});
 }
 
@@ -32,7 +31,7 @@ void Copies::evict(const absl::flat_hash_set<uint64_t>& spared,
 }
 
 void Copies::on_peer_lost(PeerId peer) {
-  const auto is_orphan = [&](const Copy& copy) { return copy.record.holder == peer; };
+  const auto is_orphan = [&](const Copy& copy) { return copy.record.hold.peer == peer; };
   std::erase_if(young_, is_orphan);
   std::erase_if(old_, is_orphan);
 }
@@ -44,7 +43,7 @@ void Copies::sweep(const heap::Collector& collector) {
     if (collector.survives(copy.value)) {
       (collector.is_young(copy.value) ? young_ : old_).push_back(std::move(copy));
     } else {
-      placeholders_.release(copy.record.holder, copy.record.held);
+      placeholders_.release(copy.record.hold.peer, copy.record.hold.address);
     }
   }
 }

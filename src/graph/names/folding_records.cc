@@ -7,8 +7,8 @@ namespace lazuli::graph {
 
 Placeholder FoldingRecords::apply(const Difference& difference, Placeholder pattern) {
   pattern.remote = difference.remote;
-  pattern.index = difference.index;
-  if (pattern.held == pattern.address) pattern.held.slot += difference.slot_step;
+  pattern.reading.index = difference.index;
+  if (pattern.hold.address == pattern.address) pattern.hold.address.slot += difference.slot_step;
   pattern.address.slot += difference.slot_step;
   return pattern;
 }
@@ -28,7 +28,7 @@ void FoldingRecords::fold(Page& page) {
   size_t used_bytes = 0;
   for (const Placeholder& record : page.records) {
     if (!record.remote.is_immediate()) used_bytes += sizeof record;
-    Difference difference{record.remote, static_cast<uint32_t>(record.index)};
+    Difference difference{record.remote, static_cast<uint32_t>(record.reading.index)};
     for (;; ++difference.pattern) {
       if (difference.pattern == kMostPatterns) return;
       if (difference.pattern == patterns.size()) patterns.push_back(record);

@@ -1,9 +1,23 @@
-// The record of one Remote object. Plain values: placeholders.h has their table.
+// The record of one placeholder: a name, a route, and the state of its fetch. Plain values: placeholders.h
+// has their table.
+//
+// Note [States of a fetch]
+//
+//              redirected; or a relay or a shortcut has failed, and it turns back
+//               .----.
+//               v    |    its holder has failed            an anchor has failed
+//     made --> Direct ---------------------------> Repair <--. and it tries the next
+//                 |                                 | | '----'
+//                 '--a reply--> resolved <--a reply-' '--no way is left--> resolved to a Lost failure
+//
+// In either state, at most one request is open. Direct opens one when the value is wanted, or ahead of that;
+// Repair only when it is wanted. Nothing leads back from Repair. protocol/fetcher.h makes the moves.
 #pragma once
 
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <variant>
 #include <vector>
 
 #include "code/object.h"
@@ -66,58 +80,94 @@ struct Placeholder {
     Followed,  // Likewise, but only a neighbour was redirected.
   };
 
-  Value remote;  // Weak.
+  // What keeps the value alive on another node.
+  struct Hold {
+    PeerId peer = kNoPeer;
+    bool is_let_go = false;   // Only recipes reached it, and no packet has named it since.
+    bool is_severed = false;  // The peer has dropped the hold, as their link broke.
+    Address address;
+
+    bool operator==(const Hold&) const = default;
+  };
+
+  // It is asked for by its address.
+  struct Direct {
+    Relay relay = Relay::None;
+    uint8_t redirects = 0;
+    PeerId redirected_by = kNoPeer;
+
+    bool operator==(const Direct&) const = default;
+  };
+  // It is sought along its route.
+  struct Repair {
+    uint32_t failures = 1;  // How many ways have failed in this round.
+    uint8_t rounds = 0;     // How often it has tried all of its route.
+    bool gave_way = false;  // To a cycle of waits, in this round.
+
+    bool operator==(const Repair&) const = default;
+  };
+  // The record's id names the request.
+  struct Request {
+    PeerId peer = kNoPeer;  // While one is open.
+    uint32_t count = 0;     // How many it has opened.
+
+    bool operator==(const Request&) const = default;
+  };
+
+  // What steers the size and the time of its fetch. No answer depends on it.
+  struct Reading {
+    std::shared_ptr<Frontier> frontier;  // May be null.
+    size_t index = 0;                    // In it.
+    std::shared_ptr<Purse> purse;        // May be null. See Note [Waits buy bytes].
+    Wish wish;
+    uint32_t part_bytes = 0;  // Roughly, if it is an evaluated part of a spark's result.
+    bool is_lazy = false;     // It was not evaluated when it was last mentioned.
+    bool is_entered = false;  // By a task of this node.
+
+    bool operator==(const Reading&) const = default;
+  };
+
+  Value remote;  // Weak. It points to the route.
   Address address;
   PeerId source = kNoPeer;  // Where to fetch it from.
   Role role = Role::Value;
   bool was_dropped = false;  // The source thinks that this node has it.
-  bool is_lazy = false;      // It was not evaluated when it was last mentioned.
-  uint32_t part_bytes = 0;   // Roughly, if it is an evaluated part of a spark's result.
-
-  Relay relay = Relay::None;
-  uint8_t redirects = 0;
-  PeerId redirected_by = kNoPeer;
-  std::shared_ptr<Frontier> frontier;  // May be null.
-  size_t index = 0;                    // In it.
-  std::shared_ptr<Purse> purse;        // May be null. See Note [Waits buy bytes].
-  Wish wish;
-
-  PeerId holder = kNoPeer;  // The node that keeps `held` alive for it.
-  Address held;
-
-  Id carrier = 0;  // For a Loan: the spark that it went with.
-  uint32_t code = 0;
-
-  PeerId asked = kNoPeer;   // While a request is open. The record's id names the request.
-  uint32_t failures = 0;    // How many ways of getting it have failed.
-  uint32_t requests = 0;    // How many it has opened.
-  uint8_t rounds = 0;       // How often it has tried all of its route.
-  bool gave_way = false;    // To a cycle of waits, in this round.
-  bool is_let_go = false;   // Only recipes reached it, and no packet has named it since.
-  bool is_severed = false;  // Its holder has dropped the hold, as their link broke.
   Interest interest = Interest::None;
-  bool is_entered = false;  // By a task of this node.
+  uint32_t code = 0;  // Of a thunk that is lent.
+  std::variant<Direct, Repair> state = Direct{};
+  Request request;
+  Id carrier = 0;  // For a Loan: the spark that it went with.
+  Hold hold;
+  Reading reading;
 
   bool operator==(const Placeholder&) const = default;
   [[nodiscard]] bool is_wanted() const { return interest != Interest::None; }
   [[nodiscard]] bool is_demanded() const { return interest == Interest::Demanded; }
-  [[nodiscard]] bool is_relayed() const { return relay != Relay::None; }
-  [[nodiscard]] bool is_common() const { return role == Role::Constant || (frontier && frontier->is_common); }
+  [[nodiscard]] bool is_asked() const { return request.peer != kNoPeer; }
+  [[nodiscard]] bool is_in_repair() const { return std::holds_alternative<Repair>(state); }
+  // Null in a repair.
+  Direct* direct() { return std::get_if<Direct>(&state); }
+  [[nodiscard]] uint32_t failures() const { return is_in_repair() ? std::get<Repair>(state).failures : 0; }
+  [[nodiscard]] Relay relay() const { return is_in_repair() ? Relay::None : std::get<Direct>(state).relay; }
+  [[nodiscard]] bool is_relayed() const { return relay() != Relay::None; }
+  [[nodiscard]] bool is_common() const {
+    return role == Role::Constant || (reading.frontier && reading.frontier->is_common);
+  }
   // Whether its source is known to have it evaluated.
-  [[nodiscard]] bool is_ready() const { return role == Role::Value && !is_lazy; }
+  [[nodiscard]] bool is_ready() const { return role == Role::Value && !reading.is_lazy; }
   [[nodiscard]] bool is_lent() const { return role == Role::Loan || role == Role::Spark; }
   // Its first anchor is taken for the thunk itself, with no path, so no other way may be added to its route.
   [[nodiscard]] bool has_fixed_route() const { return is_lent() || role == Role::Overrun; }
   // Whether a cycle of waits through it may be its own fault, and not the program's.
-  [[nodiscard]] bool is_detour() const { return failures > 0 || role == Role::Overrun; }
+  [[nodiscard]] bool is_detour() const { return is_in_repair() || role == Role::Overrun; }
   // Whether it goes past its holder, to a node that need not have kept the value. See Note [Shortcuts].
   [[nodiscard]] bool takes_shortcut() const {
-    return failures == 0 && holder != kNoPeer && holder != source && held == address;
+    return !is_in_repair() && hold.peer != kNoPeer && hold.peer != source && hold.address == address;
   }
   // Where other nodes may be sent for it, or kNoPeer. A relay has only this node's needs in mind.
   [[nodiscard]] PeerId public_source() const {
-    if ((role != Role::Value && role != Role::Loan) || failures > 0) return kNoPeer;
-    return is_relayed() ? redirected_by : source;
+    if ((role != Role::Value && role != Role::Loan) || is_in_repair()) return kNoPeer;
+    return is_relayed() ? std::get<Direct>(state).redirected_by : source;
   }
   [[nodiscard]] Value route() const { return remote.pointer(0); }
 };

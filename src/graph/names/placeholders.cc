@@ -23,23 +23,23 @@ std::shared_ptr<Frontier> Placeholders::add_frontier(Frontier frontier) {
   auto shared = std::make_shared<Frontier>(std::move(frontier));
   for (size_t index = 0; index < shared->members.size(); ++index) {
     if (Placeholder* record = records_.find(shared->members[index])) {
-      record->frontier = shared;
-      record->index = index;
+      record->reading.frontier = shared;
+      record->reading.index = index;
     }
   }
   return shared;
 }
 
 void Placeholders::set_hold(Placeholder& record, PeerId holder, Address held) {
-  if (record.holder != kNoPeer) release(record.holder, record.held);
-  record.holder = holder;
-  record.held = held;
+  if (record.hold.peer != kNoPeer) release(record.hold.peer, record.hold.address);
+  record.hold.peer = holder;
+  record.hold.address = held;
 }
 
 void Placeholders::take_hold(Placeholder& record, PeerId sender, bool must_ask) {
   if (must_ask) links_.write_address(links_.add(sender, Item::Hold), record.address, sender);
   set_hold(record, sender, record.address);
-  record.is_let_go = record.is_severed = false;
+  record.hold.is_let_go = record.hold.is_severed = false;
 }
 
 void Placeholders::release(PeerId holder, Address address) {
@@ -47,18 +47,18 @@ void Placeholders::release(PeerId holder, Address address) {
 }
 
 void Placeholders::open_request(Placeholder& record, PeerId peer) {
-  record.asked = peer;
-  ++record.requests;
+  record.request.peer = peer;
+  ++record.request.count;
   links_.watch(peer);
 }
 
 void Placeholders::close_request(Placeholder& record) {
-  links_.unwatch(std::exchange(record.asked, kNoPeer));
+  links_.unwatch(std::exchange(record.request.peer, kNoPeer));
 }
 
 void Placeholders::cancel_request(Placeholder& record) {
-  if (record.asked == kNoPeer) return;
-  links_.add(record.asked, Item::Cancel).varint(id(record));
+  if (!record.is_asked()) return;
+  links_.add(record.request.peer, Item::Cancel).varint(id(record));
   close_request(record);
 }
 
@@ -100,12 +100,12 @@ void Placeholders::let_go_of_unreached(const heap::Collector& collector) {
     Value& remote = records_.storage().remote(decltype(records_)::index_of(id));
     if (!collector.survives(remote)) {
       Placeholder* record = &records_[id];
-      if (record->role == Placeholder::Role::Spark && record->asked != kNoPeer) ++counters_.loans_cancelled;
+      if (record->role == Placeholder::Role::Spark && record->is_asked()) ++counters_.loans_cancelled;
       if (record->role == Placeholder::Role::Loan && record->carrier != 0)
         dropped_loans_.insert(record->code);
       if (record->is_demanded()) lapsed_.push_back(id);
       let_go(*record);
-      record->is_let_go = true;
+      record->hold.is_let_go = true;
       unreached_.push_back(id);
     } else if (collector.is_young(remote)) {
       young_.push_back(id);

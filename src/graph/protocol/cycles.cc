@@ -20,19 +20,20 @@ Time Cycles::step(Time now) {
   for (const Id request : fetcher_.take_repairs()) {
     const Placeholder* record = tables_.placeholders.find(request);
     if (record == nullptr) continue;
-    timers_.push({now + kFirstRepairProbe, kFirstRepairProbe, request, record->requests});
-    if (record->failures > 0 && record->role != Placeholder::Role::Branch) ++tables_.counters.detours;
+    timers_.push({now + kFirstRepairProbe, kFirstRepairProbe, request, record->request.count});
+    if (record->is_in_repair() && record->role != Placeholder::Role::Branch) ++tables_.counters.detours;
   }
   while (!timers_.empty()) {
     Timer timer = timers_.top();
     Placeholder* record = tables_.placeholders.find(timer.request);
-    const bool is_waiting = record != nullptr && (timer.repair_try ? record->asked != kNoPeer &&
-                                                                         record->requests == timer.repair_try
-                                                                   : record->is_demanded());
+    const bool is_waiting =
+        record != nullptr &&
+        (timer.repair_try ? record->is_asked() && record->request.count == timer.repair_try
+                          : record->is_demanded());
     if (is_waiting && timer.at > now) return timer.at;
     timers_.pop();
     if (!is_waiting) continue;
-    if (record->asked != kNoPeer) pass_on(*record, {});
+    if (record->is_asked()) pass_on(*record, {});
     timer.interval = std::min(2 * timer.interval, kLongestInterval);
     timer.at = now + timer.interval;
     if (!timer.is_extra || timer.interval < kLongestInterval) timers_.push(timer);
@@ -50,7 +51,7 @@ void Cycles::on_probe(PeerId from, Probe probe) {
   probe.passed_task = probe.passed_task || end.task;
   probe.passed_attempt = probe.passed_attempt || end.attempt;
   if (probe.marked == kSelf && probe.marked_request == Placeholders::id(*record) &&
-      probe.marked_try == record->requests)
+      probe.marked_try == record->request.count)
     return end_cycle(*record, probe);
   pass_on(*record, probe);
 }
@@ -62,7 +63,7 @@ std::string Cycles::standstill(std::optional<machine::TaskId> root) {
 
 Placeholder* Cycles::request_at(PeerId asker, Id request, const WaitsEnd& end) {
   Placeholder* record = tables_.placeholders.of(end.value);
-  if (record != nullptr && record->asked != kNoPeer) return record;
+  if (record != nullptr && record->is_asked()) return record;
   standstill_.on_end(asker, request, end);
   return nullptr;
 }
@@ -84,7 +85,7 @@ void Cycles::pass_on(Placeholder& record, Probe probe) {
   if (is_due && (record.is_detour() || !probe.passed_repair || probe.hops >= 2 * probe.next_mark)) {
     probe = {.request = probe.request,
              .marked_request = probe.request,
-             .marked_try = record.requests,
+             .marked_try = record.request.count,
              .hops = probe.hops,
              .next_mark = 2 * probe.hops,
              .ends_shortcut = probe.ends_shortcut,
@@ -92,7 +93,7 @@ void Cycles::pass_on(Placeholder& record, Probe probe) {
   }
   probe.passed_repair = probe.passed_repair || record.is_detour();
   probe.passed_shortcut = probe.passed_shortcut || record.takes_shortcut();
-  probe.write(tables_.links, record.asked);
+  probe.write(tables_.links, record.request.peer);
 }
 
 void Cycles::end_cycle(Placeholder& record, const Probe& probe) {
@@ -107,8 +108,7 @@ void Cycles::end_cycle(Placeholder& record, const Probe& probe) {
   if (std::exchange(onward.passed_shortcut, false)) {
     onward.ends_shortcut = true;
   } else if (record.is_detour() || !probe.passed_repair) {
-    record.gave_way = true;
-    return fetcher_.fail_over(record);
+    return fetcher_.fail_over(record, /*gives_way=*/true);
   } else {
     // It is the repair that must give way, so go on to mark that.
     onward.next_mark = probe.hops;

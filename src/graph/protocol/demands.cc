@@ -81,10 +81,10 @@ bool Demands::is_dead_end(PeerId from, const Fetch& fetch, Entry entry) {
     if (record->source == from && record->takes_shortcut()) fetcher_.fail_over(*record);
     return false;
   }
-  if (record->holder == kNoPeer && record->asked == kNoPeer) return true;
-  if (record->is_lent() || record->failures > 0) return false;
+  if (record->hold.peer == kNoPeer && !record->is_asked()) return true;
+  if (record->is_lent() || record->is_in_repair()) return false;
   // Of the ways to a relay, only the source's own redirects are sure to form no cycle.
-  return fetch.serving != Fetch::Serving::Relay || record->relay == Placeholder::Relay::Followed ||
+  return fetch.serving != Fetch::Serving::Relay || record->relay() == Placeholder::Relay::Followed ||
          record->source == from;
 }
 

@@ -117,7 +117,7 @@ void Deposits::on_answer(PeerId from, uint64_t serial, Address kept_at) {
     unsent_.push_back(number);
   } else if (lot != nullptr) {
     const Placeholder record{
-        .address = kept_at, .source = from, .was_dropped = true, .holder = from, .held = kept_at};
+        .address = kept_at, .source = from, .was_dropped = true, .hold = {.peer = from, .address = kept_at}};
     const Value placeholder = tables_.placeholders.make(record, {}).remote;
     tables_.directory.bind(kept_at, placeholder);
     tables_.machine.resolve(lot->receipt(), placeholder);

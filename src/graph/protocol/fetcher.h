@@ -1,15 +1,10 @@
 // The asking side: gets the values of this node's placeholders. Not thread-safe.
 //
-//             wanted                   reply
-//     idle ------------> asked ------------------------> resolved
-//      ^  <-------------  |  ^
-//    made    declined     |  '-- redirected: ask a node that has asked before
-//                         |
-//                         '-- "lost", or the peer is lost: ask the next of
-//                               1. its holder
-//                               2. the anchors of its route (see Note [Routes])
-//                               3. the origin of its address
-//                             and with none left, it is resolved to a Lost failure
+// Note [States of a fetch] has the diagram. When a request is answered "lost", or its peer is lost, the next
+// goes to the first of these that is left:
+//   1. whoever redirected it, and then its holder
+//   2. the anchors of its route: see Note [Routes]
+//   3. the origin of its address
 //
 // A spark's placeholder starts as asked. One for a lost loan becomes its recipe again. Any other stays a
 // placeholder until its value is evaluated, so a repair that waits for itself is never taken for <<loop>>.
@@ -58,8 +53,8 @@ class Fetcher final : public Component {
   void look_at(Placeholder* record);
   // The fetches of placeholders that were doomed, and have proved live. See Note [Doomed garbage].
   void send_held_back();
-  // Gives up on the open request, and tries the next way.
-  void fail_over(Placeholder& record);
+  // Gives up on the open request, and tries the next way. It `gives_way` to a cycle of waits.
+  void fail_over(Placeholder& record, bool gives_way = false);
 
   void on_reply(ByteReader& in, PeerId from);
   void on_redirect(ByteReader& in, PeerId from);
@@ -105,7 +100,7 @@ class Fetcher final : public Component {
   void ask_for_overrun(Placeholder& record);
   bool ask_anchor(Placeholder& record, Anchor anchor);
   void send(Placeholder& record, PeerId to, Fetch fetch);
-  void change_source(Placeholder& record, PeerId source);
+  void change_source(Placeholder& record, PeerId source, Placeholder::Relay relay);
   void follow_relay(const Placeholder& record);
   void recall(Placeholder& record);
   // Returns whether its address now stands for nothing here. See Note [Varying thunks].

@@ -25,14 +25,14 @@ bool OpenWays::try_open(const Placeholder& record, const Anchor& anchor) {
   Askers& askers = askers_[way];
   drop_finished(askers);
   if (askers.size() >= kMostAskers) return false;
-  askers.push_back({Placeholders::id(record), record.failures});
+  askers.push_back({Placeholders::id(record), record.failures()});
   return true;
 }
 
 void OpenWays::drop_finished(Askers& askers) {
   const auto finished = std::ranges::remove_if(askers, [&](const Asker& asker) {
     const Placeholder* record = placeholders_.find(asker.id);
-    return record == nullptr || record->asked == kNoPeer || record->failures != asker.failures;
+    return record == nullptr || !record->is_asked() || record->failures() != asker.failures;
   });
   askers.erase(finished.begin(), finished.end());
 }

@@ -15,8 +15,8 @@ void Severances::on_contact(PeerId peer) {
 void Severances::on_notice(ByteReader& in, PeerId from) {
   const uint64_t number = in.varint();
   for (const Id id : tables_.placeholders.ids()) {
-    if (Placeholder* record = tables_.placeholders.find(id); record->holder == from)
-      record->is_severed = true;
+    if (Placeholder* record = tables_.placeholders.find(id); record->hold.peer == from)
+      record->hold.is_severed = true;
   }
   tables_.copies.on_peer_lost(from);
   tables_.links.add(from, Item::SeveranceNoted).varint(number);

@@ -49,7 +49,7 @@ class Spreader {
     Value first = record->route();
     Value second = positions_.route_to(parent, field);
     // A repair counts its way along the route, so what it has tried stays in front.
-    if ((record->failures == 0 || (record->failures == 1 && record->asked == kNoPeer)) &&
+    if ((!record->is_in_repair() || (record->failures() == 1 && !record->is_asked())) &&
         Routes::is_older(second, first))
       std::swap(first, second);
     tables_.placeholders.set_route(*record, tables_.routes.either(first, second));

@@ -305,7 +305,8 @@ void CrossingsJoiner::on_answer(const net::Peer& host, ByteReader& in) {
       settle(import, known);
     } else {
       Placeholder& record = tables.placeholders.make(
-          {.address = address, .source = source, .is_lazy = finding == kUnevaluated}, import.route.get());
+          {.address = address, .source = source, .reading = {.is_lazy = finding == kUnevaluated}},
+          import.route.get());
       tables.placeholders.set_hold(record, source, address);
       tables.directory.bind(address, record.remote);
       settle(import, record.remote);

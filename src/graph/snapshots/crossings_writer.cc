@@ -101,12 +101,12 @@ void CrossingsWriter::add_import(Value remote) {
   const Placeholder* record = heap_.tables.placeholders.of(remote);
   if (record == nullptr)
     throw Error("it holds a wait of kind {}, which cannot be written", remote.header().extra());
-  const bool is_held = record->holder != kNoPeer;
-  const Address address = is_held ? record->held : record->address;
-  const PeerId source = !address ? kNoPeer : is_held ? record->holder : record->source;
+  const bool is_held = record->hold.peer != kNoPeer;
+  const Address address = is_held ? record->hold.address : record->address;
+  const PeerId source = !address ? kNoPeer : is_held ? record->hold.peer : record->source;
   const PeerId exporter = source == kSelf ? kNoPeer : source;
   if (record->role == Role::Branch && record->source == kSelf && is_held &&
-      record->failures == 0)  // A guard.
+      !record->is_in_repair())  // A guard.
     return add_import(kValueImport, record->route(), kSelf, ExportName::of(address));
   switch (record->role) {
     case Role::Constant:
@@ -117,7 +117,7 @@ void CrossingsWriter::add_import(Value remote) {
     case Role::Loan:
       return add_import(kLoanImport, record->route(), exporter, ExportName::of(address));
     case Role::Value:
-      return add_import(kValueImport, record->route(), record->is_let_go ? kNoPeer : exporter,
+      return add_import(kValueImport, record->route(), record->hold.is_let_go ? kNoPeer : exporter,
                         ExportName::of(address));
     case Role::Overrun:
     case Role::Branch:

@@ -20,10 +20,10 @@ Reliance::Reliance(const Innards& heap, std::span<const Value> remotes)
 
 void Reliance::add_placeholder(const Placeholder& record) {
   using Role = Placeholder::Role;
-  if (record.role == Role::Constant || (record.role == Role::Branch && record.holder == kSelf)) return;
-  const bool is_lost = record.is_severed || record.is_let_go || record.failures > 0;
-  const bool is_held = record.holder != kNoPeer && record.role != Role::Spark;
-  sources_.insert(is_lost ? kNoPeer : is_held ? record.holder : record.source);
+  if (record.role == Role::Constant || (record.role == Role::Branch && record.hold.peer == kSelf)) return;
+  const bool is_lost = record.hold.is_severed || record.hold.is_let_go || record.is_in_repair();
+  const bool is_held = record.hold.peer != kNoPeer && record.role != Role::Spark;
+  sources_.insert(is_lost ? kNoPeer : is_held ? record.hold.peer : record.source);
 }
 
 void Reliance::add_region(Value card) {

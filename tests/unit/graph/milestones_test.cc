@@ -97,7 +97,9 @@ TEST_F(MixedList, OneWayIsOpenedOnlyAFewTimesThoughItsWaypointsChange) {
     Anchor anchor = waypoints.anchor(route, 0).value_or(Anchor{});
     EXPECT_NE(anchor.value, first);
     anchor.address = tables_.directory.address(tables_.directory.name(anchor.value.value_or(first)));
-    return ways.try_open(tables_.placeholders.make({.asked = kSelf, .failures = 1}, route), anchor);
+    return ways.try_open(
+        tables_.placeholders.make({.state = Placeholder::Repair{}, .request = {.peer = kSelf}}, route),
+        anchor);
   };
   for (int round = 0; round < 5; ++round) EXPECT_EQ(try_open(100), round < 3);
   for (int64_t cell = 101; cell < 200; ++cell) EXPECT_TRUE(try_open(cell));

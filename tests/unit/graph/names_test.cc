@@ -188,7 +188,8 @@ TEST(Addresses, AValueEvictedBehindATripwireComesAgainByEither) {
   Census census(tables, regions, copying);
   const Collection collection(tables, regions, copying.thunks, reruns, dropped_inputs, census);
   const PeerId source = tables.links.id_of(Heaps::peer(1));
-  const Placeholder record{.address = {source, 1}, .source = source, .holder = source, .held = {source, 1}};
+  const Placeholder record{
+      .address = {source, 1}, .source = source, .hold = {.peer = source, .address = {source, 1}}};
   const Address other{source, 2};
 
   const Value copy = node.pair(Value::small_word(1), {});

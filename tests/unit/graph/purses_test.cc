@@ -198,14 +198,13 @@ TEST(LazyPart, MayBeScannedThoughItHasNoFrontier) {
   RegionExchange exchange(tables, regions);
   Fetcher fetcher(tables, reruns, unpacker, exchange.buyer());
   const PeerId maker = tables.links.id_of(Heaps::peer(1));
-  const Placeholder& part =
-      tables.placeholders.make({.address = {maker, 1},
-                                .source = maker,
-                                .is_lazy = true,
-                                .wish = {.budget_bytes = kFirstPacketBytes, .goes_on = true}},
-                               {});
+  const Placeholder& part = tables.placeholders.make(
+      {.address = {maker, 1},
+       .source = maker,
+       .reading = {.wish = {.budget_bytes = kFirstPacketBytes, .goes_on = true}, .is_lazy = true}},
+      {});
   fetcher.want(part.remote, /*demanded=*/true);
-  EXPECT_EQ(part.asked, maker);
+  EXPECT_EQ(part.request.peer, maker);
 }
 
 TEST(Purses, ResultsThatAreReadWholeComeBeforeTheyAreNeeded) {

@@ -33,21 +33,20 @@ Mentions::Taken Mentions::take_reference(const Reference& reference, Place place
   // An evicted copy's placeholder may have another address of the value, which nothing holds any more.
   // Nor does anything hold one that was let go here, while the sender names this node but has its hold
   // elsewhere.
-  const bool is_stale = record != nullptr && record->is_let_go &&
-                        (record->address != address || (source == kSelf && record->asked == kNoPeer));
+  const bool is_stale = record != nullptr && record->hold.is_let_go &&
+                        (record->address != address || (source == kSelf && !record->is_asked()));
   if (entry == kNoEntry || is_lost(old) || is_stale) {
     // If the sender names this node as the source, then it has been collected here.
     Placeholder& made = tables_.placeholders.make({.address = address,
                                                    .source = source == kSelf ? sender : source,
                                                    .was_dropped = is_known,
-                                                   .is_lazy = is_lazy,
-                                                   .part_bytes = part_bytes},
+                                                   .reading = {.part_bytes = part_bytes, .is_lazy = is_lazy}},
                                                   route_for(reference, place));
     tables_.placeholders.take_hold(made, sender, !is_held);
     return {bind(address, made.remote), Placeholders::id(made)};
   }
   if (record != nullptr && record->role != Placeholder::Role::Constant && record->address == address &&
-      record->asked == kNoPeer && source != kSelf) {
+      !record->is_asked() && source != kSelf) {
     merge(*record, reference, place);
   } else if (is_held) {
     tables_.placeholders.release(sender, address);
@@ -58,13 +57,13 @@ Mentions::Taken Mentions::take_reference(const Reference& reference, Place place
 // An idle placeholder keeps its hold if that is any good, and takes the route if it has none.
 void Mentions::merge(Placeholder& record, const Reference& reference, Place place) {
   Placeholders& placeholders = tables_.placeholders;
-  if (record.holder == kNoPeer || tables_.links.is_suspected(record.source)) {
+  if (record.hold.peer == kNoPeer || tables_.links.is_suspected(record.source)) {
     record.source = reference.source;
     placeholders.take_hold(record, reference.sender, !reference.is_held);
   } else if (reference.is_held) {
     placeholders.release(reference.sender, record.address);
   }
-  record.is_lazy = record.is_lazy && reference.is_lazy;
+  record.reading.is_lazy = record.reading.is_lazy && reference.is_lazy;
   if (record.route().is_immediate()) placeholders.set_route(record, route_for(reference, place));
 }
 
@@ -99,7 +98,7 @@ Value Mentions::take_copy(Address address, Value thunk, PeerId sender) {
   const Placeholder* record = tables_.placeholder_at(entry);
   // A spark or an overrun waits for the one evaluation that counts.
   const bool is_refused =
-      record != nullptr && !record->is_let_go &&
+      record != nullptr && !record->hold.is_let_go &&
       (record->role == Placeholder::Role::Spark || record->role == Placeholder::Role::Overrun);
   if (entry == kNoEntry) entry = bind(address, thunk);
   const Value value = is_refused ? directory.value(entry) : adopt(entry, thunk);

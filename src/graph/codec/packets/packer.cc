@@ -401,7 +401,7 @@ void Packer::put_unevaluated(Value value, Place place) {
       !place.is_element &&
       (plan_.is_relay || (tables_.parent != kNoPeer && record != nullptr && record->is_common()));
   const PeerId source = relays ? kSelf : tables_.source_for_others(entry, record);
-  if (source != kSelf) writer_.put_part(record->part_bytes);
+  if (source != kSelf) writer_.put_part(record->reading.part_bytes);
   put_reference(entry, record == nullptr || !record->is_ready(), source);
 }
 

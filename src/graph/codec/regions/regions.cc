@@ -146,7 +146,7 @@ Value Regions::repair(const Reference& reference) {
   Value& repair = repairs_[{reference.region().label.address, reference.piece}];
   const Value value = follow(repair);
   if (value.is_evaluated() && !value.is_immediate()) return value;
-  return repair = tables_.placeholders.make({.failures = 1}, route_of(reference)).remote;
+  return repair = tables_.placeholders.make({.state = Placeholder::Repair{}}, route_of(reference)).remote;
 }
 
 size_t Regions::room_bytes() const {
@@ -304,7 +304,8 @@ const Region* Regions::holder_of(const Region& region) {
     const Value keeper = follow(above->card.pointer(Card::kKeeper));
     if (!Card::is(keeper)) {
       const Placeholder* record = tables_.placeholders.of(keeper);
-      return record != nullptr && record->holder != kNoPeer && !tables_.links.is_suspected(record->holder)
+      return record != nullptr && record->hold.peer != kNoPeer &&
+                     !tables_.links.is_suspected(record->hold.peer)
                  ? above
                  : nullptr;
     }

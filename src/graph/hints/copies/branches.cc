@@ -52,7 +52,7 @@ void Branches::search() {
 
 std::optional<Branches::Name> Branches::find(Value variable, CodeTable::Code& code) {
   if (const Placeholder* record = tables_.placeholders.of(variable)) {
-    if (record->role != Placeholder::Role::Branch || record->holder == kNoPeer) return std::nullopt;
+    if (record->role != Placeholder::Role::Branch || record->hold.peer == kNoPeer) return std::nullopt;
     std::optional<Anchor> anchor = tables_.routes.anchor(record->route(), 0);
     const Entry tree = anchor ? tables_.directory.find(anchor->address) : kNoEntry;
     return tree == kNoEntry ? std::nullopt : std::optional(Name{tree, std::move(anchor->path)});

@@ -72,7 +72,7 @@ size_t Placement::count(Value remote, size_t unknown_bytes) {
   const Placeholder* record = tables_.placeholders.of(remote);
   const bool is_lent = record != nullptr && record->is_lent();
   // What has been asked for is on its way here.
-  if (record != nullptr && !is_lent && (record->role != Placeholder::Role::Value || record->asked != kNoPeer))
+  if (record != nullptr && !is_lent && (record->role != Placeholder::Role::Value || record->is_asked()))
     return 0;
   if (is_reluctant_ && is_lent && record->role == Placeholder::Role::Spark) return 0;
   if (is_lent && record->code == code_) {

@@ -19,10 +19,10 @@ std::optional<Whereabouts> whereabouts(Tables& tables, const Regions& regions, V
         .is_here = region.is_own() || region.bytes_of(reference.piece) != nullptr};
   }
   const Placeholder* record = tables.placeholders.of(remote);
-  if (record == nullptr || record->failures > 0 || record->source == kNoPeer ||
+  if (record == nullptr || record->is_in_repair() || record->source == kNoPeer ||
       tables.links.is_suspected(record->source))
     return std::nullopt;
-  return Whereabouts{.home = record->source, .bytes = record->part_bytes, .name = record->address};
+  return Whereabouts{.home = record->source, .bytes = record->reading.part_bytes, .name = record->address};
 }
 
 }  // namespace lazuli::graph

@@ -29,7 +29,7 @@ const std::shared_ptr<Purse>& Purses::of_results(const Frontier& result, size_t 
 
 bool Purses::is_open(Id request) const {
   const Placeholder* record = tables_.placeholders.find(request);
-  return record != nullptr && record->asked != kNoPeer;
+  return record != nullptr && record->is_asked();
 }
 
 void Purses::join(Purse& purse, Id member) {
@@ -43,15 +43,15 @@ void Purses::add(Frontier frontier, const Placeholder& asked) {
   if (asked.role == Placeholder::Role::Spark) frontier.spark_code = asked.code;
   const std::shared_ptr<Frontier> added = tables_.placeholders.add_frontier(std::move(frontier));
   if (!added) return;
-  std::shared_ptr<Purse> purse = asked.purse;
+  std::shared_ptr<Purse> purse = asked.reading.purse;
   for (const Id member : added->members) {
     Placeholder* record = tables_.placeholders.find(member);
     if (record == nullptr) continue;
     // The elements that hang from a spine may be for other readers.
     if (!purse || added->order == Order::Spine) purse = std::make_shared<Purse>();
-    record->purse = purse;
+    record->reading.purse = purse;
     if (record->is_ready()) join(*purse, member);
-    if (record->is_ready() && added->spark_code) join(*of_results(*added, record->index), member);
+    if (record->is_ready() && added->spark_code) join(*of_results(*added, record->reading.index), member);
   }
 }
 
@@ -69,13 +69,13 @@ void Purses::earn(Purse& purse) const {
 
 // Whoever waits for two columns of one result reads rows, and so earns for all of them.
 std::vector<std::shared_ptr<Purse>> Purses::earn_as_result(const Placeholder& part) {
-  const Frontier& frontier = *part.frontier;
+  const Frontier& frontier = *part.reading.frontier;
   const bool has_columns = frontier.order == Order::Spine;
   if (!frontier.spark_code || (!has_columns && frontier.misses > 1)) return {};
   const bool is_row = has_columns && frontier.scan_length > 1;
   std::vector<std::shared_ptr<Purse>> earners;
-  for (size_t index = is_row ? 0 : part.index; index < (is_row ? frontier.members.size() : part.index + 1);
-       ++index) {
+  for (size_t index = is_row ? 0 : part.reading.index;
+       index < (is_row ? frontier.members.size() : part.reading.index + 1); ++index) {
     Purse& purse = *earners.emplace_back(of_results(frontier, index));
     // The earlier results may be garbage, so they come last.
     if (const auto found = std::ranges::find(purse.members, frontier.members[index]);
@@ -88,14 +88,14 @@ std::vector<std::shared_ptr<Purse>> Purses::earn_as_result(const Placeholder& pa
 
 std::vector<std::shared_ptr<Purse>> Purses::earn(Placeholder& record, uint64_t task) {
   // A wait for a thunk may be one for work.
-  if (!record.purse || !record.is_ready() || record.failures > 0) return {};
+  if (!record.reading.purse || !record.is_ready() || record.is_in_repair()) return {};
   std::vector<std::shared_ptr<Purse>> earners = earn_as_result(record);
   // A scan grows by itself. A small one may only be the first branch of many.
-  const Wish& wish = record.wish;
+  const Wish& wish = record.reading.wish;
   const bool is_scan =
-      wish.order == Order::Spine ||
-      (wish.goes_on && (wish.budget_bytes >= kLargePacketBytes || record.frontier->members.size() == 1));
-  if (!is_scan && counts(task)) earn(*earners.emplace_back(record.purse));
+      wish.order == Order::Spine || (wish.goes_on && (wish.budget_bytes >= kLargePacketBytes ||
+                                                      record.reading.frontier->members.size() == 1));
+  if (!is_scan && counts(task)) earn(*earners.emplace_back(record.reading.purse));
   return earners;
 }
 
@@ -110,8 +110,8 @@ std::vector<Purses::Purchase> Purses::spend(const std::shared_ptr<Purse>& purse,
     const Id id = purse->members.front();
     purse->members.pop_front();
     Placeholder* record = tables_.placeholders.find(id);
-    if (record == nullptr || record->is_let_go || record->is_wanted() || record->asked != kNoPeer ||
-        record->failures > 0 || tables_.links.is_suspected(record->source))
+    if (record == nullptr || record->hold.is_let_go || record->is_wanted() || record->is_asked() ||
+        record->is_in_repair() || tables_.links.is_suspected(record->source))
       continue;
     listed.push_back(id);
     if (is_open(purse->requests[record->source])) continue;
@@ -128,7 +128,7 @@ std::vector<Purses::Purchase> Purses::spend(const std::shared_ptr<Purse>& purse,
     fetch.budget_bytes = 1 + static_cast<size_t>(purse->credit_bytes) / purchases.size();
     fetch.sure_extras = fetch.extras.size();
     fetch.serving = Fetch::Serving::NoRelay;
-    record->purse = purse;
+    record->reading.purse = purse;
     purse->requests[record->source] = Placeholders::id(*record);
   }
   return purchases;

@@ -16,7 +16,7 @@ constexpr size_t kSearchedPerExtra = 4;
 constexpr size_t kMaxScattered = 64;
 
 bool is_idle(const Placeholder* record) {
-  return record != nullptr && record->asked == kNoPeer && record->failures == 0;
+  return record != nullptr && !record->is_asked() && !record->is_in_repair();
 }
 
 // Whether everything before the placeholder has been read or asked for.
@@ -38,8 +38,8 @@ void turn_if_read_backwards(Placeholders& placeholders, Frontier& frontier, size
   frontier.cursor = 0;
   for (size_t place = 0; place < members.size(); ++place) {
     if (Placeholder* record = placeholders.find(members[place]);
-        record != nullptr && record->frontier.get() == &frontier)
-      record->index = place;
+        record != nullptr && record->reading.frontier.get() == &frontier)
+      record->reading.index = place;
   }
 }
 
@@ -52,10 +52,10 @@ size_t bytes_before(const Frontier& frontier, size_t index) {
 }  // namespace
 
 void note_miss(Placeholders& placeholders, Placeholder& record) {
-  if (!record.frontier || record.wish.budget_bytes != 0) return;
-  Frontier& frontier = *record.frontier;
-  turn_if_read_backwards(placeholders, frontier, record.index);
-  const bool is_in_order = is_next(placeholders, frontier, record.index);
+  if (!record.reading.frontier || record.reading.wish.budget_bytes != 0) return;
+  Frontier& frontier = *record.reading.frontier;
+  turn_if_read_backwards(placeholders, frontier, record.reading.index);
+  const bool is_in_order = is_next(placeholders, frontier, record.reading.index);
   const bool is_first = frontier.misses++ == 0;
   frontier.scan_length = is_in_order ? frontier.scan_length + 1 : 0;
   const size_t bytes = std::max(2 * frontier.bytes, kFirstPacketBytes);
@@ -65,38 +65,39 @@ void note_miss(Placeholders& placeholders, Placeholder& record) {
                             : 2 * (frontier.misses + frontier.extras);
 
   if (!is_in_order && Placeholders::id(record) == frontier.spine) {
-    record.wish = {.budget_bytes = 2 * bytes, .order = Order::Spine};
+    record.reading.wish = {.budget_bytes = 2 * bytes, .order = Order::Spine};
   } else if (is_first && is_in_order && frontier.order == Order::DepthFirst) {
-    record.wish = {.budget_bytes = (bytes < kSlowGrowthBytes ? 1 : 2) * bytes,
-                   .extras = frontier.members.size(),
-                   .goes_on = true};
+    record.reading.wish = {.budget_bytes = (bytes < kSlowGrowthBytes ? 1 : 2) * bytes,
+                           .extras = frontier.members.size(),
+                           .goes_on = true};
   } else if (record.is_ready()) {
-    record.wish = is_in_order ? Wish{kFirstPacketBytes, extras} : Wish{kProbeBytes, 0, Order::BreadthFirst};
+    record.reading.wish =
+        is_in_order ? Wish{kFirstPacketBytes, extras} : Wish{kProbeBytes, 0, Order::BreadthFirst};
   } else {
     const bool is_probe =
         !is_in_order && frontier.bytes > 0 && bytes < kSlowGrowthBytes && frontier.order != Order::Spine;
-    record.wish = {
+    record.reading.wish = {
         .budget_bytes = bytes, .extras = extras, .order = is_probe ? Order::BreadthFirst : Order::DepthFirst};
   }
-  if (is_in_order || record.wish.order == Order::Spine)
-    record.wish.read_bytes = bytes_before(frontier, record.index);
+  if (is_in_order || record.reading.wish.order == Order::Spine)
+    record.reading.wish.read_bytes = bytes_before(frontier, record.reading.index);
 }
 
 void size_fetch(Placeholders& placeholders, const Placeholder& record, Fetch& fetch) {
-  const Wish& wish = record.wish;
+  const Wish& wish = record.reading.wish;
   fetch.budget_bytes = wish.budget_bytes != 0 ? wish.budget_bytes : kFirstPacketBytes;
   fetch.read_bytes = wish.read_bytes;
   fetch.order = wish.order;
   fetch.goes_on = wish.goes_on;
-  if (!record.frontier || record.failures > 0) return;
+  if (!record.reading.frontier || record.is_in_repair()) return;
 
-  Frontier& frontier = *record.frontier;
+  Frontier& frontier = *record.reading.frontier;
   fetch.is_first = frontier.is_input;
   if (frontier.bytes >= 2 * kFirstPacketBytes)
     fetch.serving = std::max(fetch.serving, Fetch::Serving::NoRelay);
   // The source cannot tell which dropped extras it has already sent again.
   const Placeholder* last = placeholders.find(frontier.request);
-  if (record.was_dropped && last != nullptr && last != &record && last->asked != kNoPeer) return;
+  if (record.was_dropped && last != nullptr && last != &record && last->is_asked()) return;
   frontier.request = Placeholders::id(record);
   fetch.sure_extras = wish.extras;
   size_t wanted = frontier.is_input && frontier.misses == 1 ? kInputExtras : kExtras;
@@ -107,7 +108,7 @@ void size_fetch(Placeholders& placeholders, const Placeholder& record, Fetch& fe
   const std::vector<Id>& members = frontier.members;
   for (size_t i = 1; i < members.size() && i <= kSearchedPerExtra * wanted && fetch.extras.size() < wanted;
        ++i) {
-    const Placeholder* other = placeholders.find(members[(record.index + i) % members.size()]);
+    const Placeholder* other = placeholders.find(members[(record.reading.index + i) % members.size()]);
     if (is_idle(other) && other->source == record.source && other->was_dropped == record.was_dropped) {
       fetch.extras.push_back(other->address);
     }
@@ -116,10 +117,11 @@ void size_fetch(Placeholders& placeholders, const Placeholder& record, Fetch& fe
 
 std::vector<Placeholder*> scattered_followers(Placeholders& placeholders, const Placeholder& record) {
   std::vector<Placeholder*> followers;
-  if (!record.frontier || record.frontier->scan_length < 2) return followers;
-  const std::vector<Id>& members = record.frontier->members;
-  const size_t wanted = std::min(4 * record.frontier->scan_length, kMaxScattered);
-  for (size_t i = record.index + 1; i < std::min(record.index + 1 + wanted, members.size()); ++i) {
+  if (!record.reading.frontier || record.reading.frontier->scan_length < 2) return followers;
+  const std::vector<Id>& members = record.reading.frontier->members;
+  const size_t wanted = std::min(4 * record.reading.frontier->scan_length, kMaxScattered);
+  for (size_t i = record.reading.index + 1; i < std::min(record.reading.index + 1 + wanted, members.size());
+       ++i) {
     Placeholder* other = placeholders.find(members[i]);
     // Those on the same node go as extras.
     if (is_idle(other) && other->source != record.source) followers.push_back(other);

@@ -23,7 +23,7 @@
 
 namespace lazuli::graph {
 
-// Chooses `record.wish`, once, when the placeholder is first fetched.
+// Chooses `record.reading.wish`, once, when the placeholder is first fetched.
 void note_miss(Placeholders& placeholders, Placeholder& record);
 
 // Fills in the fetch's budget, order and extras.

@@ -17,13 +17,13 @@ constexpr size_t kMaxWaitersForInput = 3;
 void note_common(Tables& tables, const Placeholder& asked, PeerId sender, Value value,
                  const Frontier& frontier) {
   Directory& directory = tables.directory;
-  const bool is_input = asked.frontier && asked.frontier->is_input;
+  const bool is_input = asked.reading.frontier && asked.reading.frontier->is_input;
   const Entry input = is_input && value.is_evaluated() ? directory.find(asked.address) : kNoEntry;
   // The next loan is likely to name it again, and its sender may redirect readers here.
   if (input != kNoEntry) directory.cache(input);
-  if (tables.parent == kNoPeer || asked.failures > 0) return;
+  if (tables.parent == kNoPeer || asked.is_in_repair()) return;
   // A loan goes on down to the node that needs it, or a few relays would evaluate everything.
-  const Entry loan = value.is_evaluated() || asked.is_entered ? kNoEntry : directory.find(value);
+  const Entry loan = value.is_evaluated() || asked.reading.is_entered ? kNoEntry : directory.find(value);
   if (loan != kNoEntry) directory.clear(loan, Flag::Settled);
   // If the relay dies, the origin is a better way than a recipe.
   for (const Id member : frontier.members) {

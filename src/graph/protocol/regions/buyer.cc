@@ -130,16 +130,16 @@ Value Buyer::placeholder_for_exit(const Reference& reference) {
   const Address address = Regions::address_of_exit(region, reference.piece);
   const Entry entry = tables_.directory.find(address);
   if (const Placeholder* known = tables_.placeholder_at(entry);
-      known != nullptr && !known->is_let_go && !tables_.directory.is_doomed(entry))
+      known != nullptr && !known->hold.is_let_go && !tables_.directory.is_doomed(entry))
     return known->remote;
   const size_t bytes =
       std::clamp<size_t>(region.is_known() ? region.manifest().bytes : 0, kFirstPacketBytes, kMaxPacketBytes);
   const Wish wish = region.is_known() && region.manifest().exits == 1
                         ? Wish{.budget_bytes = bytes, .goes_on = true, .read_bytes = bytes}
                         : Wish{};
-  Placeholder& record =
-      tables_.placeholders.make({.address = address, .source = region.home(), .is_lazy = true, .wish = wish},
-                                regions_.route_of(reference));
+  Placeholder& record = tables_.placeholders.make(
+      {.address = address, .source = region.home(), .reading = {.wish = wish, .is_lazy = true}},
+      regions_.route_of(reference));
   tables_.placeholders.take_hold(record, region.home(), true);
   if (!tables_.directory.is_doomed(entry)) tables_.directory.bind(address, record.remote);
   exits_.push_back({Placeholders::id(record), {tables_.heap, reference.card}});
