@@ -8,6 +8,7 @@
 #include "base/freed_pages.h"
 #include "graph/codec/regions/decoder.h"
 #include "graph/names/tables.h"
+#include "policy/reading.h"
 
 namespace lazuli::graph {
 namespace {
@@ -187,8 +188,8 @@ bool Regions::is_long(const char8_t* piece) const {
 void Regions::note_result(const Region& region) {
   const size_t least_pieces = region.may_have_columns ? kPiecesPerOutbox : kPiecesPerLongSeal;
   const int64_t foresight = foresight_[region.label.family];
-  if (foresight < 0) return;
-  if (region.label.estimate_bytes >= least_pieces * sizes_.piece_bytes)
+  if (!policy::kEarlySeals.applies(foresight >= 0)) return;
+  if (policy::kEarlySeals.applies(region.label.estimate_bytes >= least_pieces * sizes_.piece_bytes))
     return foreseen_.push_back(region.label.address);
   if (likely_.size() == kMostLikely) likely_.pop_front();
   likely_.push_back(region.label.address);

@@ -6,12 +6,10 @@
 
 #include "graph/names/tables.h"
 #include "graph/repair/paths.h"
+#include "policy/copying.h"
 
 namespace lazuli::graph {
 namespace {
-
-constexpr size_t kTopObjects = 2048;
-constexpr size_t kMostChildren = 64;
 
 bool is_cell(Value value) {
   return value.is_evaluated() && value.header().unmarked() == Header::make(Kind::Constructor, 1, 2);
@@ -31,20 +29,21 @@ void Branches::start_packet() {
 // A failure has no path, since it may stand for different values.
 void Branches::search() {
   const auto see = [&](Value object, size_t parent, size_t field) {
-    if (is_leaf(object) || machine::is_failure(object) || visits_.size() == kTopObjects ||
+    if (is_leaf(object) || machine::is_failure(object) || visits_.size() == policy::kTopObjects ||
         !numbers_.try_emplace(object.bits, visits_.size()).second)
       return false;
     visits_.push_back({object, static_cast<uint32_t>(parent), static_cast<uint32_t>(field)});
     return true;
   };
   for (const Entry tree : trees_.entries()) see(tables_.directory.value(tree), visits_.size(), tree);
-  for (size_t next = 0; next < visits_.size() && visits_.size() < kTopObjects; ++next) {
+  for (size_t next = 0; next < visits_.size() && visits_.size() < policy::kTopObjects; ++next) {
     const Value object = visits_[next].object;
     if (!object.is_evaluated() || !object.header().has_marks()) continue;
-    for (size_t field = 0; field < std::min(object.header().pointer_count(), kTopObjects); ++field) {
+    for (size_t field = 0; field < std::min(object.header().pointer_count(), policy::kTopObjects); ++field) {
       // The children in a list are all of one level.
       bool is_new = see(follow(object.pointer(field)), next, field);
-      for (size_t cells = 0; is_new && cells < kMostChildren && is_cell(visits_.back().object); ++cells)
+      for (size_t cells = 0; is_new && cells < policy::kMostChildren && is_cell(visits_.back().object);
+           ++cells)
         is_new = see(follow(visits_.back().object.pointer(1)), visits_.size() - 1, 1);
     }
   }
@@ -60,7 +59,8 @@ std::optional<Branches::Name> Branches::find(Value variable, CodeTable::Code& co
   if (trees_.is_empty()) return std::nullopt;
   // Loans that take no branches are searched for ever more rarely.
   if (!is_searched_) {
-    is_searched_ = code.takes_branches || std::has_single_bit(++code.loans_without_branches);
+    is_searched_ =
+        policy::kBranches.applies(code.takes_branches || std::has_single_bit(++code.loans_without_branches));
     if (*is_searched_) search();
   }
   const auto found = numbers_.find(variable.bits);

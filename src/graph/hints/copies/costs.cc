@@ -6,15 +6,11 @@
 #include <algorithm>
 #include <iterator>
 
+#include "policy/copying.h"
 #include "policy/eager.h"
 
 namespace lazuli::graph {
 namespace {
-
-constexpr uint32_t kLeastRuns = 8;
-constexpr uint32_t kRunsPerRare = 16 * kLeastRuns;
-// Older samples fade, since a code's cost may change as the job goes on.
-constexpr uint32_t kRememberedRuns = 1024;
 
 // A few long runs are let pass: the process may have been set aside, and a very long one is stopped anyway.
 bool are_few(uint32_t count, uint32_t all) { return count <= all / 8; }
@@ -35,13 +31,14 @@ bool Costs::is_cheap(const Samples& samples, Part part) const {
   const size_t limit = is_told(samples)                              ? limit_ + 1
                        : part == Part::Growth || samples.makes_table ? limit_.load()
                                                                      : 0;
-  return !leaves_sparks(samples) && samples.runs >= kLeastRuns && are_few(samples.over[limit], samples.runs);
+  return !leaves_sparks(samples) && samples.runs >= policy::kLeastRuns &&
+         are_few(samples.over[limit], samples.runs);
 }
 
 // What is sent as if it were dear cannot be taken back, so that takes more evidence.
 bool Costs::is_enough(const Samples& samples) const {
-  return leaves_sparks(samples) || is_cheap(samples, Part::Copy) || samples.runs >= 2 * kLeastRuns ||
-         samples.over[limit_ + 1] >= kLeastRuns / 2;
+  return leaves_sparks(samples) || is_cheap(samples, Part::Copy) || samples.runs >= 2 * policy::kLeastRuns ||
+         samples.over[limit_ + 1] >= policy::kLeastRuns / 2;
 }
 
 // A wait costs its two nodes messages and slices, however near they are, so the first limit is never taken.
@@ -54,7 +51,7 @@ void Costs::set_round_trip(Duration round_trip) {
 void Costs::add(CodeNumber code, const Samples& samples) {
   const std::scoped_lock lock(mutex_);
   Samples& known = codes_[code].samples;
-  const uint32_t fading = 1 + known.runs / kRememberedRuns;
+  const uint32_t fading = 1 + known.runs / policy::kRememberedRuns;
   for (uint32_t Samples::* count : {&Samples::runs, &Samples::results, &Samples::told_results})
     known.*count = known.*count / fading + samples.*count;
   for (size_t limit = 0; limit < known.over.size(); ++limit)
@@ -180,7 +177,8 @@ void Costs::judge_members(Family& family) {
   for (const CodeNumber member : family.members) {
     // What a tree's readers hardly ever need would never be judged. If it is dear after all, it overruns.
     const Samples& samples = codes_[member].samples;
-    const bool is_rare = tree_runs >= kRunsPerRare && !is_enough(samples) && samples.over[limit_] == 0;
+    const bool is_rare =
+        tree_runs >= policy::kRunsPerRare && !is_enough(samples) && samples.over[limit_] == 0;
     if (!is_rare) include(family.judgement, codes_[member], Part::Growth);
     family.judgement.is_cheap = family.judgement.is_cheap && !codes_[member].is_spark;
   }

@@ -8,15 +8,11 @@
 #include "graph/codec/packet.h"
 #include "graph/names/tables.h"
 #include "memo/audit.h"
+#include "policy/copying.h"
 #include "policy/pushing.h"
 
 namespace lazuli::graph {
 namespace {
-
-// Every collection looks at each.
-constexpr size_t kMostClaims = 16 << 10;
-constexpr Duration kWaitsInterval = 250us;
-constexpr Duration kChoosingInterval = 2ms;
 
 // As far as both are evaluated, and for a few thousand objects.
 bool are_alike(Value first, Value second) {
@@ -137,7 +133,7 @@ void Findings::after_run(machine::TaskId task) {
     const std::scoped_lock lock(lock_);
     if (auto found = claimed_.extract(task)) claimed = std::move(found.mapped());
     claims_ -= claimed.size();
-    if (claims_ + claimed.size() >= kMostClaims) own.open.clear();
+    if (claims_ + claimed.size() >= policy::kMostClaimedFindings) own.open.clear();
   }
   while (!claimed.empty() && close(claimed.back(), true, own.batch)) claimed.pop_back();
   for (const Open& open : own.open) {
@@ -157,7 +153,7 @@ void Findings::after_run(machine::TaskId task) {
 }
 
 void Findings::end_waits(Time now) {
-  if (now < waits_checked_at_.load() + kWaitsInterval) return;
+  if (now < waits_checked_at_.load() + policy::kWaitsInterval) return;
   waits_checked_at_ = now;
   const std::scoped_lock lock(lock_);
   std::erase_if(waits_, [&](const Wait& wait) {
@@ -224,7 +220,7 @@ void Findings::name_keyless(std::vector<Value> objects) {
 Time Findings::step(Time now) {
   take_new_names();
   if (now >= choose_at_ && !(shared_.empty() && trees_.is_empty() && codes_ == Codes{})) {
-    choose_at_ = now + kChoosingInterval;
+    choose_at_ = now + policy::kChoosingInterval;
     for (Finder& finder : finders_) name_keyless(std::exchange(finder.keyless, {}));
     choose_codes();
   }
@@ -234,7 +230,7 @@ Time Findings::step(Time now) {
     exchange_.note_use(std::exchange(finder.entered, 0), cost_ * std::exchange(finder.hits, 0));
   }
   if (!waits_.empty()) end_waits(now);
-  return waits_.empty() ? kNever : waits_checked_at_.load() + 2 * kWaitsInterval;
+  return waits_.empty() ? kNever : waits_checked_at_.load() + 2 * policy::kWaitsInterval;
 }
 
 // The dearest of the codes that other nodes have too, or grow.
@@ -258,7 +254,8 @@ void Findings::choose_codes() {
     // Until this node has samples, it takes the sender's word.
     const Duration cost =
         verdict.cost == Duration{} && shared_.contains(code) ? verdict.elapsed : verdict.cost;
-    if ((verdict.is_told || is_chosen) && policy::is_worth_an_entry(cost, is_chosen))
+    if ((verdict.is_told || is_chosen) &&
+        policy::kFindings.applies(policy::is_worth_an_entry(cost, is_chosen)))
       candidates.emplace_back(cost, code);
   }
   std::ranges::sort(candidates, std::greater());

@@ -9,6 +9,7 @@
 #include "graph/codec/packet.h"
 #include "graph/hints/entries/entry_values.h"
 #include "graph/names/tables.h"
+#include "policy/copying.h"
 
 namespace lazuli::graph {
 namespace {
@@ -250,7 +251,8 @@ template <typename Test>
 bool LazyArrays::has_thunk(Value object, const Test& test) {
   constexpr size_t kProbes = 16;
   const Header header = object.is_immediate() ? Header{} : object.header();
-  if (header.kind() != Kind::Array || header.low() < kLeastLazyArrayLength) return false;
+  if (!policy::kLazyArrays || header.kind() != Kind::Array || header.low() < kLeastLazyArrayLength)
+    return false;
   for (size_t probe = 0; probe <= kProbes; ++probe) {
     const Value element = follow(object.pointer(probe * (header.low() - 1) / kProbes));
     const Header code = element.is_evaluated() ? Header{} : element.header();

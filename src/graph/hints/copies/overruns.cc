@@ -7,23 +7,12 @@
 #include <ranges>
 
 #include "machine/joint.h"
+#include "policy/copying.h"
 
 namespace lazuli::graph {
 namespace {
 
 using State = machine::Task::State;
-
-// The same on any link, so that what counts as expensive does not depend on the network.
-constexpr Duration kAllowedBlame = 3ms;
-// For one look, since the process may have been set aside.
-constexpr Duration kMostBlame = 1ms;
-// A search visits an object for so much blame, which takes about a tenth as long.
-constexpr Duration kBlamePerObject = 400ns;
-constexpr Duration kMostSaved = (4 << 20) * kBlamePerObject;
-// A search takes up to a third of that.
-constexpr size_t kFreeBytesPerObject = 256;
-// At one look, of the codes that are in no copy's family.
-constexpr int kMostStrangers = 4;
 
 bool is_under_way(Value thunk) { return !thunk.is_evaluated() && thunk.header().is_blackhole(); }
 
@@ -62,7 +51,7 @@ std::optional<CodeNumber> Overruns::code_at(uint32_t return_address) const {
 }
 
 Duration Overruns::allowed_blame(CodeNumber code) const {
-  return std::max(kAllowedBlame, costs_.is_repeated(code) ? Duration{} : patience_[code]);
+  return std::max(policy::kAllowedBlame, costs_.is_repeated(code) ? Duration{} : patience_[code]);
 }
 
 void Overruns::look(machine::TaskId task, Duration worked) {
@@ -75,14 +64,14 @@ void Overruns::look(machine::TaskId task, Duration worked) {
         const std::optional<CodeNumber> code = code_at(return_address);
         if (!code || !can_overrun(thunk)) return true;
         const bool is_repeated = costs_.is_repeated(*code);
-        if (!is_repeated && ++strangers > kMostStrangers) return true;
+        if (!is_repeated && ++strangers > policy::kMostStrangers) return true;
         const auto found = std::ranges::find(suspects_, thunk, &Suspect::thunk);
         const bool is_new = found == suspects_.end();
         Suspect& suspect = is_new ? suspects_.emplace_back(thunk, *code, 0ns, allowed_blame(*code)) : *found;
         if (is_repeated && suspect.stage == Stage::kOpen) {
           if (!costs_.is_pooled(*code)) blamed_ += worked;
         }
-        if (!is_new) suspect.blame += std::min(worked, kMostBlame);
+        if (!is_new) suspect.blame += std::min(worked, policy::kMostBlame);
         if (suspect.blame >= suspect.due) is_due_ = true;
         return !is_repeated;
       });
@@ -108,11 +97,11 @@ void Overruns::step() {
 
 int64_t Overruns::spare_objects() {
   const Time now = tables_.host.now();
-  saved_since_ = std::max(saved_since_, now - kMostSaved);
+  saved_since_ = std::max(saved_since_, now - policy::kMostSaved);
   const size_t limit_bytes = tables_.heap.limit_bytes();
   const size_t free_bytes = limit_bytes - std::min(limit_bytes, tables_.heap.statistics().live_bytes);
-  return std::clamp<int64_t>((now - saved_since_) / kBlamePerObject, 0,
-                             static_cast<int64_t>(free_bytes / kFreeBytesPerObject));
+  return std::clamp<int64_t>((now - saved_since_) / policy::kBlamePerObject, 0,
+                             static_cast<int64_t>(free_bytes / policy::kFreeBytesPerObject));
 }
 
 void Overruns::examine(Suspect& suspect) {
@@ -123,10 +112,10 @@ void Overruns::examine(Suspect& suspect) {
     if (origin == Origin::kCopy) stop(suspect.thunk, nullptr);
     return;
   }
-  const int64_t budget = suspect.blame / kBlamePerObject;
+  const int64_t budget = suspect.blame / policy::kBlamePerObject;
   const int64_t spare = spare_objects();
   const GrownNames names(tables_, thunks_, suspect.thunk, budget + spare);
-  saved_since_ += std::clamp<int64_t>(names.objects_met() - budget, 0, spare) * kBlamePerObject;
+  saved_since_ += std::clamp<int64_t>(names.objects_met() - budget, 0, spare) * policy::kBlamePerObject;
   bool has_stopped = false;
   if (has_path(suspect.thunk, suspect.code, names)) {
     has_stopped = stop(suspect.thunk, &names);
@@ -144,7 +133,7 @@ void Overruns::examine(Suspect& suspect) {
   spdlog::debug("{}: a thunk has overrun for {} us, and {}", tables_.options.self.address.str(),
                 suspect.blame / 1us, has_stopped ? "is stopped" : "has no known home");
   // One that was stopped goes on only if another wait for it has come.
-  suspect.due = suspect.blame + (has_stopped ? kAllowedBlame : suspect.blame);
+  suspect.due = suspect.blame + (has_stopped ? policy::kAllowedBlame : suspect.blame);
   patience_[suspect.code] = has_stopped ? Duration{} : suspect.due;
 }
 

@@ -8,6 +8,7 @@
 #include "graph/hints/entries/entry_values.h"
 #include "machine/joint.h"
 #include "machine/registers.h"
+#include "policy/copying.h"
 #include "policy/pushing.h"
 
 namespace lazuli::graph {
@@ -15,16 +16,6 @@ namespace {
 
 constexpr uint32_t kEnded = UINT32_MAX;
 
-constexpr Duration kEventCost = 80ns;
-constexpr Duration kUnseenEventCost = 25ns;  // The part that falls between two readings of the clock.
-constexpr uint32_t kEventsPerRun = 16 << 10;
-constexpr Duration kFullCredit = 2 * kEventsPerRun * kEventCost;
-constexpr int kMostRunsMissed = 8;
-constexpr int kMostCollections = 1;
-constexpr int kWorkPerCredit = 128;
-constexpr Duration kCountInterval = 4ms;
-constexpr uint32_t kRecipesPerCode = 16;  // From one evaluator in one round.
-constexpr Duration kLookInterval = 250us;
 // A machine that counts safe points is simulated, and must not depend on the clock.
 constexpr Duration kCountedSafePoint = 1us;
 
@@ -68,9 +59,9 @@ bool Sampler::begin_run(machine::TaskId task, const uint64_t* hp) {
   Watch& watch = own();
   watch.run_began = clock();
   if (watch.has_new_credit.load(std::memory_order_relaxed) && watch.has_new_credit.exchange(false))
-    watch.credit = kFullCredit;
+    watch.credit = policy::kFullCredit;
   if (watch.has_new_round.load(std::memory_order_relaxed) && watch.has_new_round.exchange(false)) {
-    watch.credit = kFullCredit;
+    watch.credit = policy::kFullCredit;
     watch.offers_recipes = true;
     watch.recipes_taken.clear();
   }
@@ -83,7 +74,7 @@ bool Sampler::begin_run(machine::TaskId task, const uint64_t* hp) {
                             ? watch.unfinished->thunk.header()
                             : Header{};
   if (!header.is_blackhole()) watch.unfinished.reset();
-  const bool goes_on = watch.unfinished && header.task() == task && watch.credit > -kFullCredit;
+  const bool goes_on = watch.unfinished && header.task() == task && watch.credit > -policy::kFullCredit;
   watch.is_watching = std::exchange(watch.is_insisted, false) || goes_on || watch.credit > Duration{};
   if (!watch.is_watching) return false;
 
@@ -92,7 +83,7 @@ bool Sampler::begin_run(machine::TaskId task, const uint64_t* hp) {
   watch.makers.assign({{0, 0}, {0, 1}});
   watch.frames.assign({{}, goes_on ? *watch.unfinished : Frame{}});
   // One whose task is set aside does not keep others from being followed.
-  if (goes_on || (watch.unfinished && ++watch.unfinished->runs_missed > kMostRunsMissed))
+  if (goes_on || (watch.unfinished && ++watch.unfinished->runs_missed > policy::kMostRunsMissed))
     watch.unfinished.reset();
   watch.frames.back().maker = 1;
   watch.frames.back().first_object = hp;
@@ -109,27 +100,28 @@ void Sampler::after_run(machine::TaskId task, bool has_yielded) {
   const Duration took = clock() - watch.run_began;
   if (main_) follow_main(task, took);
   if (!is_started_.load(std::memory_order_relaxed)) return;
-  watch.credit = std::min(watch.credit + took / kWorkPerCredit, kFullCredit);
+  watch.credit = std::min(watch.credit + took / policy::kWorkPerCredit, policy::kFullCredit);
   watch.since_look = has_yielded ? watch.since_look + took : Duration{};
-  if (watch.since_look >= kLookInterval) onlooker_(task, std::exchange(watch.since_look, {}));
+  if (watch.since_look >= policy::kOnlookInterval) onlooker_(task, std::exchange(watch.since_look, {}));
 }
 
 // A round begins when `main` makes sparks, but no more often than credit would pay for.
 void Sampler::follow_main(machine::TaskId task, Duration took) {
   const Duration left = until_round_.load(std::memory_order_relaxed);
   if (left > Duration{}) {
-    if ((own().since_count += took) >= kCountInterval)
+    if ((own().since_count += took) >= policy::kCountInterval)
       until_round_.store(left - std::exchange(own().since_count, {}), std::memory_order_relaxed);
     return;
   }
   if (task != main_ || machine_.sparks().created() == sparks_before_main_) return;
-  until_round_.store(kFullCredit * kWorkPerCredit * std::ssize(watches_), std::memory_order_relaxed);
+  until_round_.store(policy::kFullCredit * policy::kWorkPerCredit * std::ssize(watches_),
+                     std::memory_order_relaxed);
   is_started_ = true;
   for (Watch& watch : watches_) watch.has_new_round = true;
 }
 
 void Sampler::begin_event(Watch& watch) {
-  const Duration time = std::max(clock() - watch.last_event - kUnseenEventCost, 1ns);
+  const Duration time = std::max(clock() - watch.last_event - policy::kUnseenEventCost, 1ns);
   watch.worked += time;
   Frame& frame = watch.frames.back();
   frame.cost += time;
@@ -140,7 +132,7 @@ void Sampler::begin_event(Watch& watch) {
 void Sampler::end_event(Watch& watch, const uint64_t* hp) {
   if (watch.stretches.back().first_object == hp) watch.stretches.pop_back();
   watch.stretches.push_back({hp, watch.frames.back().maker});
-  if (++watch.events == kEventsPerRun) machine_.request_yield();
+  if (++watch.events == policy::kEventsPerRun) machine_.request_yield();
   watch.last_event = clock();
 }
 
@@ -194,7 +186,7 @@ void Sampler::on_entry(Value thunk, Header header, const uint64_t* hp) {
 
 void Sampler::take_recipe(Watch& watch, Header header) {
   Frame& frame = watch.frames.back();
-  if (++watch.recipes_taken[frame.code] > kRecipesPerCode) return;
+  if (++watch.recipes_taken[frame.code] > policy::kRecipesPerCode) return;
   frame.recipe = note_recipe(watch, frame.thunk, header);
 }
 
@@ -274,7 +266,7 @@ bool Sampler::can_be_told(Watch& watch, Value value, const uint64_t* hp, int64_t
   value = follow(value);
   if (value.is_immediate()) return true;
   if (!is_data(value)) return false;
-  watch.credit -= kEventCost / 4;
+  watch.credit -= policy::kEventCost / 4;
   const auto words = static_cast<int64_t>(value.header().words());
   if (maker_of(watch, value, hp) == watch.frames.back().maker) {
     if ((made_left -= words) < 0) return false;
@@ -337,7 +329,8 @@ void Sampler::note_leaves(Watch& watch, Value result, const uint64_t* hp) {
 void Sampler::trace(heap::Collector& collector) {
   for (Watch& watch : watches_) {
     // It may pin what its thunk has read since.
-    if (!watch.unfinished || ++watch.unfinished->collections > kMostCollections) watch.unfinished_recipe = {};
+    if (!watch.unfinished || ++watch.unfinished->collections > policy::kMostCollections)
+      watch.unfinished_recipe = {};
     collector.trace(watch.unfinished_recipe);
   }
 }
@@ -353,7 +346,7 @@ void Sampler::end_run() {
   begin_event(watch);
   while (watch.frames.size() > 1) end_frame(watch, false);
   for (const auto& [code, samples] : watch.samples) costs_.add(code, samples);
-  watch.credit -= (watch.events + 8 * watch.samples.size()) * kEventCost;
+  watch.credit -= (watch.events + 8 * watch.samples.size()) * policy::kEventCost;
   watch.samples.clear();
   offer_recipes(watch);
   watch.is_watching = false;

@@ -8,11 +8,12 @@
 #include "code/snapshot.h"
 #include "graph/names/tables.h"
 #include "graph/names/varying.h"
+#include "policy/copying.h"
 
 namespace lazuli::graph {
 
 bool ThunkCopies::suits(Value object, Header header, PeerId reader) {
-  if (header.kind() != Kind::Thunk || reader == kSelf) return false;
+  if (!policy::kThunkCopies || header.kind() != Kind::Thunk || reader == kSelf) return false;
   if (!costs_.verdict(tables_.code.of(header).number).is_copyable() || is_varying(object, header))
     return false;
   if (tables_.links.peer(reader) != tables_.options.root) return true;

@@ -8,14 +8,10 @@
 #include "code/snapshot.h"
 #include "graph/codec/packet.h"
 #include "graph/hints/entries/entry_values.h"
+#include "policy/copying.h"
 
 namespace lazuli::graph {
 namespace {
-
-constexpr size_t kWordsPerThunk = 256;
-constexpr size_t kWordsPerFunction = 2048;
-// A larger variable is probably shared by many thunks.
-constexpr size_t kOwnWords = 48;
 
 // The low byte of the first word of a value that is no immediate. That of data is its Kind.
 enum Form : uint8_t { kName = 0x10, kCode, kEnclosing };
@@ -30,7 +26,7 @@ std::optional<Digest> ThunkKeys::key_of(Value thunk, Header header, int64_t allo
   credit_words_ = std::min(credit_words_ + allowed_words, kMostCredit);
   if (credit_words_ < 0) return std::nullopt;
   words_.assign(1, uint64_t{code_.of(header).number} << Value::kPayloadShift | kCode);
-  most_words_ = kWordsPerThunk;
+  most_words_ = policy::kWordsPerThunk;
   return put_fields<&ThunkKeys::put_variable>(thunk.object() + 1, header) ? std::optional(digest_from(0))
                                                                           : std::nullopt;
 }
@@ -67,7 +63,7 @@ bool ThunkKeys::put_data(Value data) {
 template <typename Spell>
 std::optional<Digest> ThunkKeys::digest_of(const Spell& spell) {
   const size_t begin = words_.size();
-  const size_t most_words = std::exchange(most_words_, begin + kWordsPerFunction);
+  const size_t most_words = std::exchange(most_words_, begin + policy::kWordsPerFunction);
   const std::optional<Digest> digest = spell() ? std::optional(digest_from(begin)) : std::nullopt;
   words_.resize(begin);
   most_words_ = most_words;
@@ -80,12 +76,13 @@ bool ThunkKeys::put_variable(Value value) {
   Known& known = known_[place_of(end) % known_.size()];
   if (known.bits != end.bits) {
     const size_t begin = words_.size();
-    const size_t most_words = std::exchange(most_words_, begin + kOwnWords);
+    const size_t most_words = std::exchange(most_words_, begin + policy::kOwnWords);
     const bool is_own = put_contents(end);
     most_words_ = most_words;
     if (is_own) return words_.size() < most_words_;
     words_.resize(begin);
-    known = {end.bits, digest_of([&] { return is_small_value(end, kWordsPerThunk) && put_contents(end); })};
+    known = {end.bits,
+             digest_of([&] { return is_small_value(end, policy::kWordsPerThunk) && put_contents(end); })};
   }
   return known.digest ? put_name(*known.digest) : put_value(value);
 }

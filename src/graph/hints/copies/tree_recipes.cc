@@ -3,16 +3,9 @@
 #include <algorithm>
 
 #include "graph/names/tables.h"
+#include "policy/copying.h"
 
 namespace lazuli::graph {
-namespace {
-
-// A reader repeats what the home has done since. This bounds that for the first one, and the rest repeat no
-// more than the first.
-constexpr Duration kUnsentLife = 1s;
-constexpr size_t kMostTrees = 1024;
-
-}  // namespace
 
 TreeRecipes::TreeRecipes(Tables& tables, Costs& costs) : tables_(tables), costs_(costs) {
   tables_.heap.add_roots(this);
@@ -22,7 +15,7 @@ TreeRecipes::~TreeRecipes() { tables_.heap.remove_roots(this); }
 
 void TreeRecipes::offer(Value recipe, Value value) {
   const std::scoped_lock lock(mutex_);
-  if (trees_.size() < kMostTrees)
+  if (policy::kTreeRecipes && trees_.size() < policy::kMostTrees)
     trees_.push_back({.value = value, .recipe = recipe, .code = tables_.code.of(recipe.header()).number});
 }
 
@@ -67,7 +60,7 @@ void TreeRecipes::drop_if(const Test& test) {
 void TreeRecipes::drop_expired() {
   const Time now = trees_.empty() ? Time{} : tables_.host.now();
   drop_if([&](Tree& tree) {
-    if (tree.expires_at == Time{}) tree.expires_at = now + kUnsentLife;
+    if (tree.expires_at == Time{}) tree.expires_at = now + policy::kUnsentLife;
     return now > tree.expires_at;
   });
 }
@@ -138,7 +131,8 @@ Value TreeRecipes::send(Entry entry, PeerId reader) {
 
 void TreeRecipes::receive(Value thunk, Address address, PeerId sender) {
   const Header header = thunk.header();
-  if (header.kind() != Kind::Thunk || trees_.size() >= kMostTrees || !addresses_.insert(address).second)
+  if (header.kind() != Kind::Thunk || trees_.size() >= policy::kMostTrees ||
+      !addresses_.insert(address).second)
     return;
   const Value recipe = tables_.heap.allocate(header);
   std::copy_n(thunk.object() + 1, header.words() - 1, recipe.object() + 1);

@@ -4,22 +4,15 @@
 #include <mutex>
 #include <utility>
 
+#include "policy/copying.h"
+
 namespace lazuli::graph {
-namespace {
-
-// What is published beyond this, while the link is behind, is dropped.
-constexpr size_t kMostOutboxBytes = size_t{1} << 20;
-// A change of mind costs a letter to every member, each of which then thinks again.
-constexpr Duration kWeighingInterval = 20ms;
-constexpr size_t kShortLetterBytes = 8 << 10;
-constexpr double kHurriedDelay = 0.25;
-
-}  // namespace
 
 void EntryExchange::publish(std::string_view batch) {
+  if (!policy::kPushedEntries) return;
   if (batch.empty() || batch.size() > EntryBatch::kMostBytes) return;
   const std::scoped_lock lock(lock_);
-  if (outbox_.size() < kMostOutboxBytes) outbox_ += batch;
+  if (outbox_.size() < policy::kMostOutboxBytes) outbox_ += batch;
   has_news_ = true;
 }
 
@@ -58,7 +51,7 @@ void EntryExchange::on_letter(const net::Peer& from, std::string_view letter) {
       // One that was taken for lost is a member again.
       if (options_.self != options_.root || members_.size() < policy::group_size()) meet(from);
       if (in.done()) break;
-      if (in.rest().size() > kShortLetterBytes || !inbox_.empty()) {
+      if (in.rest().size() > policy::kShortLetterBytes || !inbox_.empty()) {
         inbox_.emplace_back(in.rest());
       } else {
         file(in.rest(), host_.now());
@@ -117,7 +110,7 @@ void EntryExchange::on_peer_lost(const net::Peer& peer) {
 }
 
 void EntryExchange::weigh(Time now) {
-  if (now >= weighed_at_ + kWeighingInterval) {
+  if (now >= weighed_at_ + policy::kWeighingInterval) {
     read_.elapsed = now - std::exchange(weighed_at_, now);
     account_ = policy::weigh_entries(account_, std::exchange(read_, {}));
   }
@@ -160,14 +153,14 @@ Time EntryExchange::send_news(Time now) {
     done.link_bytes_per_second = host_.estimate(peer).bytes_per_second;
     if (!batch.empty()) send(peer, Subject::kEntries, batch);
     EntryBatch missed;
-    if (member.owed && !table_.copy(*member.owed, kMostOutboxBytes / members_.size(), missed))
+    if (member.owed && !table_.copy(*member.owed, policy::kMostOutboxBytes / members_.size(), missed))
       member.owed.reset();
     if (!missed.view().empty()) send(peer, Subject::kEntries, missed.view());
     owes_entries_ = owes_entries_ || member.owed.has_value();
   }
   done.bytes = counters_.bytes_sent - sent_before;
   push_at_ = now + policy::push_interval(done);
-  done.delay = kHurriedDelay;
+  done.delay = policy::kHurriedDelay;
   soonest_at_ = now + policy::push_interval(done);
   return push_at_;
 }

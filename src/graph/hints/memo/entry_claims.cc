@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "memo/audit.h"
+#include "policy/copying.h"
 #include "policy/pushing.h"
 
 namespace lazuli::graph {
@@ -11,15 +12,8 @@ namespace {
 
 using Stage = memo::OpenEntry::Stage;
 
-// A recursion may have millions of entries under way.
-constexpr size_t kMostSeenAtOnce = 4096;
-constexpr size_t kMostClaimedAtOnce = 256;
-constexpr size_t kMostClaims = 64 << 10;
-constexpr size_t kMostValueBytes = size_t{1} << 20;
 // So a cycle of waits comes to lie on one node, or to have no claim in it.
 constexpr uint8_t kMostWaits = 2;
-constexpr Duration kLookInterval = 1ms;
-constexpr Duration kKeepingTime = 250ms;
 
 }  // namespace
 
@@ -37,7 +31,7 @@ const net::Peer& EntryClaims::owner_of(Digest key) const {
 
 ByteWriter& EntryClaims::write(const net::Peer& to, Subject subject, Digest key) {
   ByteWriter& out = letters_[to];
-  if (out.size() > kMostValueBytes && to != tables_.options.self) send(to, out);
+  if (out.size() > policy::kMostValueBytes && to != tables_.options.self) send(to, out);
   if (out.size() == 0) out.byte(static_cast<uint8_t>(Letter::kClaims));
   out.byte(static_cast<uint8_t>(subject));
   out.raw(key.view());
@@ -92,7 +86,7 @@ void EntryClaims::on_claim(Digest key, uint64_t table, const Claim& claim) {
     out.word(table);
     return out.sized(value);
   }
-  if (claims_.size() == kMostClaims) claims_.clear();
+  if (claims_.size() == policy::kMostClaims) claims_.clear();
   Claim& first = claims_.try_emplace(key, claim).first->second;
   if (first.node == claim.node || !std::ranges::binary_search(shared_.nodes(), first.node)) {
     first = claim;
@@ -111,13 +105,14 @@ void EntryClaims::on_peer_lost(PeerId peer) {
 Time EntryClaims::step(Time now) {
   for (memo::OpenEntries::Ended& ended : service_.open_entries().take_ended()) {
     write(owner_of(ended.key), Subject::kEnd, ended.key)
-        .sized(ended.value.size() <= kMostValueBytes ? ended.value : std::string_view());
-    if (ended.thunk) kept_.push_back({std::move(ended.thunk), now + kKeepingTime});
+        .sized(ended.value.size() <= policy::kMostValueBytes ? ended.value : std::string_view());
+    if (ended.thunk) kept_.push_back({std::move(ended.thunk), now + policy::kKeepingTime});
   }
   while (!kept_.empty() && kept_.front().until <= now) kept_.pop_front();
   if (now >= look_at_) {
-    look_at_ = now + kLookInterval;
-    due_ = shared_.nodes().size() > 1 ? std::max(claim_expensive(now), look_at_) : kNever;
+    look_at_ = now + policy::kClaimingInterval;
+    due_ =
+        policy::kMemoClaims && shared_.nodes().size() > 1 ? std::max(claim_expensive(now), look_at_) : kNever;
   }
   send_letters();
   for (const Answer& answer : std::exchange(answers_, {})) give_way(answer, now);
@@ -127,12 +122,12 @@ Time EntryClaims::step(Time now) {
 Time EntryClaims::claim_expensive(Time now) {
   Time next = kNever;
   size_t claimed = 0;
-  service_.open_entries().visit(kMostSeenAtOnce, [&](memo::OpenEntry& entry) {
+  service_.open_entries().visit(policy::kMostSeenAtOnce, [&](memo::OpenEntry& entry) {
     entry.seen_at = std::min(entry.seen_at, now);
     const Value thunk = follow(entry.thunk);
     if (entry.stage == Stage::kClaimed || !shared_.has(entry.table) || !overruns_.can_stop(thunk)) return;
     const Time due = entry.seen_at + policy::time_to_claim(costs_.cheap());
-    if (due > now || claimed == kMostClaimedAtOnce) {
+    if (due > now || claimed == policy::kMostClaimedAtOnce) {
       next = std::min(next, due);
       return;
     }

@@ -4,13 +4,9 @@
 #include <mutex>
 #include <utility>
 
+#include "policy/copying.h"
+
 namespace lazuli::graph {
-namespace {
-
-// Between two visits to all the tables, of which there may be thousands.
-constexpr Duration kRestPerTable = 2us;
-
-}  // namespace
 
 SharedTables::SharedTables(Tables& tables) : tables_(tables), service_(tables.machine.memo()) {
   service_.set_origin(tables.options.self.bytes(), tables.host.now());
@@ -83,13 +79,13 @@ Time SharedTables::push(Time now) {
     if (const Time next = shared.exchange->push(now); next != kNever) push_at_ += next - now;
   }
   has_sent_ = push_at_ != now;
-  push_at_ += kRestPerTable * (std::ssize(shared_) - 1);
+  push_at_ += policy::kRestPerTable * (std::ssize(shared_) - 1);
   return has_sent_ ? push_at_ : kNever;
 }
 
 void SharedTables::drop_unheld() {
   if (shared_.empty() || tables_.host.now() < drop_at_) return;
-  drop_at_ = tables_.host.now() + kRestPerTable * std::ssize(shared_);
+  drop_at_ = tables_.host.now() + policy::kRestPerTable * std::ssize(shared_);
   absl::erase_if(shared_, [&](const auto& each) {
     const Shared& shared = each.second;
     const bool is_dropped = !shared.table->is_shared;

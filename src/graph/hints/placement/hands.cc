@@ -12,19 +12,10 @@
 #include "graph/codec/packet.h"
 #include "graph/names/tables.h"
 #include "heap/collector.h"
+#include "policy/inputs.h"
 
 namespace lazuli::graph {
 namespace {
-
-constexpr int kMostBegunCells = 4;
-constexpr Duration kLeastTime = 4ms;
-constexpr Duration kMostTime = 250ms;
-constexpr int kPatienceTimes = 4;  // The task also waits, for data and for collections.
-constexpr int kWorkParts = 16;
-// Sparks that take less for each cell are better off making their own.
-constexpr Duration kWorkPerCell = 1us;
-constexpr Duration kUntimedSpark = 4ms;
-constexpr size_t kLimitBytesPerCell = 4096;
 
 bool is_cell(Value value) {
   return value.is_evaluated() && !value.is_immediate() &&
@@ -36,7 +27,7 @@ bool is_cell(Value value) {
 // A thunk that holds only numbers is smaller than its list.
 bool is_hand(Value input) {
   if (!is_cell(input)) return false;
-  for (int cells = 0; cells < kMostBegunCells && is_cell(input); ++cells)
+  for (int cells = 0; cells < policy::kMostBegunCells && is_cell(input); ++cells)
     input = follow_selectors(input.pointer(1));
   return !input.is_evaluated() && input.header().is_thunk() &&
          !std::ranges::all_of(input.pointers(), [](Value variable) { return is_leaf(follow(variable)); });
@@ -99,14 +90,15 @@ bool Hands::are_due(Value spark, Value sibling) {
 void Hands::deal(std::span<const Value> sparks, Duration each) {
   constexpr size_t kLimitPerDeal = 64;
   const size_t limit_bytes = tables_.heap.limit_bytes();
-  if (each == Duration{}) each = kUntimedSpark;
-  const Duration time = std::min(kLeastTime + each * std::ssize(sparks) / kWorkParts, kMostTime);
-  const size_t cells = sparks.size() * (each / kWorkPerCell);
+  if (each == Duration{}) each = policy::kUntimedSpark;
+  const Duration time = std::min(policy::kLeastDealTime + each * std::ssize(sparks) / policy::kWorkPerDeal,
+                                 policy::kMostDealTime);
+  const size_t cells = sparks.size() * (each / policy::kWorkPerCell);
   Deals& deals = deals_[sparks.front().header().low()];
   if (deals.last != nullptr) deals.last->stop();
-  deals.last = std::make_shared<Walker>(time, std::min(cells, limit_bytes / kLimitBytesPerCell),
+  deals.last = std::make_shared<Walker>(time, std::min(cells, limit_bytes / policy::kLimitBytesPerCell),
                                         limit_bytes / kLimitPerDeal);
-  deals.overdue_at = tables_.host.now() + kPatienceTimes * time;
+  deals.overdue_at = tables_.host.now() + policy::kDealPatienceTimes * time;
   for (const Value spark : std::views::reverse(sparks))
     std::ranges::copy_if(inputs_.of(spark, {}), std::back_inserter(deals.last->cells), is_hand);
   spdlog::trace("{} hands are dealt at {:.6f}", deals.last->cells.size(),

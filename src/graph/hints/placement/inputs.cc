@@ -5,12 +5,10 @@
 #include <algorithm>
 
 #include "graph/codec/packet.h"
+#include "policy/inputs.h"
 
 namespace lazuli::graph {
 namespace {
-
-constexpr size_t kMaxThunks = 8;
-constexpr size_t kMaxVariables = 64;
 
 bool is_waiting(Value value) { return !value.is_evaluated() && value.header().is_thunk(); }
 
@@ -30,11 +28,11 @@ void Inputs::find(Value spark) {
 
 // A chain of thunks of one code is followed no further, since each was made for a reader of its own.
 void Inputs::add_variables(Value thunk) {
-  if (codes_.size() == kMaxThunks || std::ranges::count(codes_, thunk.header().low()) > 0) return;
+  if (codes_.size() == policy::kMaxThunks || std::ranges::count(codes_, thunk.header().low()) > 0) return;
   codes_.push_back(thunk.header().low());
   absl::InlinedVector<Value, 8> variables;
   for (const Value variable : thunk.pointers()) {
-    if (variables.size() < kMaxVariables) variables.push_back(follow_selectors(variable));
+    if (variables.size() < policy::kMaxVariables) variables.push_back(follow_selectors(variable));
   }
   const uint64_t shared = shared_variables(thunk, variables);
   for (size_t i = 0; i < variables.size(); ++i) {

@@ -5,15 +5,12 @@
 #include "graph/codec/packet.h"
 #include "graph/hints/placement/hands.h"
 #include "graph/hints/placement/whereabouts.h"
+#include "policy/inputs.h"
 #include "policy/placement.h"
 
 namespace lazuli::graph {
 namespace {
 
-// A result's references are among so many of its objects.
-constexpr size_t kHeadObjects = 256;
-// An input that has more here stays, whatever it has elsewhere.
-constexpr size_t kMostObjects = 4096;
 constexpr size_t kUnknownBytes = kLargePacketBytes;
 // A spark that waits here would follow its reader as a loan.
 constexpr size_t kUnstartedBytes = kMaxPacketBytes;
@@ -43,9 +40,9 @@ PeerId Placement::place(Value spark, Value sibling, PeerId sender, size_t least_
   }
   // A spark that holds its input directly may be the top of a walk, which would fetch a whole tree.
   here_bytes += shares_.empty() ? least_bytes : std::min(least_bytes, kUnknownBytes / 4);
-  here_bytes += weigh(kHeadObjects);
+  here_bytes += weigh(policy::kHeadObjects);
   if (shares_.empty()) return kNoPeer;
-  here_bytes += weigh(kMostObjects);
+  here_bytes += weigh(policy::kMostInputObjects);
   if (next_pending_ < pending_.size()) return kNoPeer;
   absl::InlinedVector<size_t, 4> bytes;
   for (const Share& share : shares_) bytes.push_back(share.bytes);
@@ -111,10 +108,10 @@ size_t Placement::weigh(size_t objects) {
     if (count_decoded(object)) continue;
     const std::span<const Value> fields = object.pointers();
     bytes += least_bytes(object) + fields.size();
-    for (const Value field : fields.first(std::min(fields.size(), kHeadObjects))) {
+    for (const Value field : fields.first(std::min(fields.size(), policy::kHeadObjects))) {
       const Value value = follow_selectors(field);
       if (value.is_evaluated()) {
-        if (!value.is_immediate() && pending_.size() <= kHeadObjects + kMostObjects)
+        if (!value.is_immediate() && pending_.size() <= policy::kHeadObjects + policy::kMostInputObjects)
           pending_.push_back(value);
       } else if (is_reluctant_ && value.header().is_thunk() && tables_.code.of(value.header()).is_sparked) {
         bytes += kUnstartedBytes;

@@ -3,36 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "policy/reading.h"
+
 namespace lazuli::graph {
-namespace {
-
-constexpr Duration kThunkTime = 500us;
-constexpr Duration kPacketTime = 500us;
-constexpr Duration kTimePerByte = 40ns;
-// A lazy tree that is deeper than this may be infinite, and its reader is surely not scanning it.
-constexpr uint64_t kMaxNesting = 24;
-constexpr int64_t kFreeWaits = 16;
-constexpr int64_t kMostPinned = 2;
-constexpr int64_t kMaxWaitCredit = 128;
-constexpr int64_t kWaitsPerOverrun = 32;
-constexpr int kMaxYields = 16;
-constexpr uint64_t kJudgingRuns = 64;
-// Reading the clock costs more than a trivial thunk, so of those only some are timed.
-constexpr uint32_t kTimedOneIn = 32;
-// What a packet may be filled with beyond the allowance. See Note [Guesses].
-constexpr size_t kFewCellsBytes = 128;
-constexpr size_t kBytesPerByteRead = 2;
-constexpr size_t kBytesPerSureExtra = 16;
-constexpr size_t kFreeBytesPerGuess = 16;  // For one packet, in a half-full heap.
-// What a byte of a packet can come to in its reader's heap.
-constexpr size_t kHeapBytesPerByte = 32;
-constexpr int64_t kAsksOfScan = 16;
-constexpr size_t kBytesReadPerDearAttempt = 4;
-constexpr int kRoundTripsPerPacket = 8;
-// An attempt's time lets it allocate more than this in small objects.
-constexpr size_t kSmallObjectBytes = size_t{32} << 10;
-
-}  // namespace
 
 Ahead::Ahead(Tables& tables, Copying& copying, Guesses& guesses, Plan plan, Value root,
              std::vector<Address> extras)
@@ -40,7 +13,7 @@ Ahead::Ahead(Tables& tables, Copying& copying, Guesses& guesses, Plan plan, Valu
       copying_(copying),
       guesses_(guesses),
       plan_(plan),
-      time_left_(kPacketTime + (plan_.goes_on ? plan_.budget_bytes : 0) * kTimePerByte +
+      time_left_(policy::kPacketTime + (plan_.goes_on ? plan_.budget_bytes : 0) * policy::kTimePerByte +
                  std::min(extras.size(), plan_.sure_extras) * CodeTable::kTrivial),
       extras_(std::move(extras)) {
   walk_.start(plan_.order);
@@ -51,7 +24,7 @@ Ahead::Ahead(Tables& tables, Copying& copying, Guesses& guesses, Plan plan, Valu
 Ahead::~Ahead() {
   if (task_) park();
   const size_t unearned_bytes = bytes_ - std::min(bytes_, earned_bytes());
-  guesses_.note_sent(std::min(charged_bytes_, unearned_bytes * kHeapBytesPerByte));
+  guesses_.note_sent(std::min(charged_bytes_, unearned_bytes * policy::kHeapBytesPerByte));
   tables_.heap.remove_roots(this);
 }
 
@@ -75,8 +48,9 @@ bool Ahead::run() {
     tables_.counters.ahead_time += tables_.host.now() - start;
     stop_clock();
     const bool has_yielded = outcome == Outcome::Yielded;
-    const bool has_overrun = has_yielded && (attempt_.is_too_large || attempt_.spent > attempt_.limit ||
-                                             ++attempt_.yields > kMaxYields * (attempt_.limit / kThunkTime));
+    const bool has_overrun =
+        has_yielded && (attempt_.is_too_large || attempt_.spent > attempt_.limit ||
+                        ++attempt_.yields > policy::kMaxYields * (attempt_.limit / policy::kThunkTime));
     if (!has_yielded || has_overrun) {
       if (outcome != Outcome::Finished && outcome != Outcome::Failed) park();
       task_.reset();
@@ -106,7 +80,8 @@ std::optional<Value> Ahead::next_goal() {
 
 bool Ahead::may_allocate(size_t bytes) {
   charge_nursery();
-  attempt_.is_too_large = bytes > std::max({guesses_.room_bytes(), earned_bytes(), kSmallObjectBytes});
+  attempt_.is_too_large =
+      bytes > std::max({guesses_.room_bytes(), earned_bytes(), policy::kSmallObjectBytes});
   if (!attempt_.is_too_large) charge(bytes);
   return !attempt_.is_too_large;
 }
@@ -122,7 +97,7 @@ void Ahead::charge_nursery() {
 }
 
 size_t Ahead::earned_bytes() const {
-  return kFewCellsBytes + kBytesPerByteRead * plan_.read_bytes + earned_by_extras_bytes_;
+  return policy::kFewCellsBytes + policy::kBytesPerByteRead * plan_.read_bytes + earned_by_extras_bytes_;
 }
 
 // In a half-full heap there is no allowance, and only a fetch's neighbours are free. A scan still goes on by
@@ -133,8 +108,8 @@ bool Ahead::may_guess() {
   const size_t free_bytes = limit_bytes - std::min(limit_bytes, tables_.heap.old_bytes());
   if (free_bytes >= limit_bytes / 2) return is_earned || guesses_.room_bytes() > 0;
   if (is_at_root_) return is_earned;
-  return bytes_ < kBytesPerByteRead * plan_.read_bytes &&
-         charged_bytes_ < std::max(free_bytes / kFreeBytesPerGuess, kSmallObjectBytes);
+  return bytes_ < policy::kBytesPerByteRead * plan_.read_bytes &&
+         charged_bytes_ < std::max(free_bytes / policy::kFreeBytesPerGuess, policy::kSmallObjectBytes);
 }
 
 inline std::optional<Value> Ahead::take() {
@@ -158,8 +133,9 @@ bool Ahead::is_stream(Value value) const {
 }
 
 bool Ahead::begin_attempt(Value thunk) {
+  if (!policy::kEvaluatingAhead) return false;
   if ((!is_at_root_ || extras_taken_ > 0) && !may_guess()) return false;
-  if (!is_at_root_ && nesting_ > kMaxNesting) time_left_ = 0ns;
+  if (!is_at_root_ && nesting_ > policy::kMaxNesting) time_left_ = 0ns;
   CodeTable::Code& code = tables_.code.of(thunk.header());
   if (is_at_root_ && extras_taken_ == 0) ++code.asked;
   if (!should_try(thunk, code)) return false;
@@ -169,10 +145,11 @@ bool Ahead::begin_attempt(Value thunk) {
   attempt_.is_dear = is_scanned_by_root(code);
   dear_attempts_ += attempt_.is_dear ? 1 : 0;
   const bool is_judged = copying_.costs.verdict(code.number).is_judged;
-  attempt_.limit = is_judged && !attempt_.is_dear ? kThunkTime : 2 * copying_.costs.cheap();
+  attempt_.limit = is_judged && !attempt_.is_dear ? policy::kThunkTime : 2 * copying_.costs.cheap();
   has_evaluated_ = true;
   ++code.runs;
-  if (code.runs % kTimedOneIn == 0 || code.runs < kTimedOneIn || code.cost >= CodeTable::kTrivial / 2) {
+  if (code.runs % policy::kTimedOneIn == 0 || code.runs < policy::kTimedOneIn ||
+      code.cost >= CodeTable::kTrivial / 2) {
     attempt_.since = tables_.host.now();
   }
   return true;
@@ -183,7 +160,7 @@ bool Ahead::should_try(Value thunk, CodeTable::Code& code) {
   const bool is_tree = verdict.growth == Costs::Growth::Tree;
   if (plan_.is_result && (!code.is_wanted || is_tree)) return false;
   const bool may_be_lent = plan_.lends && !is_at_root_ && code.is_lendable();
-  if (!verdict.is_judged && (!code.is_sparked || is_in_array_) && code.runs < kJudgingRuns &&
+  if (!verdict.is_judged && (!code.is_sparked || is_in_array_) && code.runs < policy::kJudgingRuns &&
       code.cost < CodeTable::kLong && !may_be_lent) {
     if (!copying_.sampler.insist() && task_) tables_.machine.request_yield();
     return true;
@@ -202,9 +179,10 @@ bool Ahead::should_try(Value thunk, CodeTable::Code& code) {
 // The root is lent nothing, so it would pay a round trip for each dear cell of a list. Once it has asked for
 // many, it gets those that cost less than a round trip, in proportion to what it has just read.
 bool Ahead::is_scanned_by_root(const CodeTable::Code& code) const {
-  return code.cost >= CodeTable::kCheap / 2 && code.asked >= kAsksOfScan && code.is_read_whole() &&
-         dear_attempts_ < plan_.read_bytes / kBytesReadPerDearAttempt && nesting_ <= kMaxNesting &&
-         dear_time_ < kRoundTripsPerPacket * copying_.costs.cheap() && plan_.reader != kSelf &&
+  return code.cost >= CodeTable::kCheap / 2 && code.asked >= policy::kAsksOfScan && code.is_read_whole() &&
+         dear_attempts_ < plan_.read_bytes / policy::kBytesReadPerDearAttempt &&
+         nesting_ <= policy::kMaxNesting &&
+         dear_time_ < policy::kRoundTripsPerPacket * copying_.costs.cheap() && plan_.reader != kSelf &&
          tables_.links.peer(plan_.reader) == tables_.options.root;
 }
 
@@ -219,25 +197,27 @@ void Ahead::end_attempt(bool has_overrun) {
 
   // A code that has long been cheap is forgiven a few overruns: the process may have been set aside.
   const bool is_forgiven = has_overrun && code.waits < 0;
-  if (is_forgiven) code.waits += kWaitsPerOverrun;
+  if (is_forgiven) code.waits += policy::kWaitsPerOverrun;
   if (!is_forgiven && (attempt_.spent > 0ns || has_overrun)) code.measure(attempt_.spent, has_overrun);
   if (attempt_.is_dear) dear_time_ += attempt_.spent;
   time_left_ -= attempt_.spent > 0ns ? attempt_.spent : code.cost;
   const Value value = look(tables_.machine, std::exchange(attempt_.thunk, {}));
-  if (value.is_evaluated()) code.waits = std::max(std::min<int64_t>(code.waits, 0) - 1, -kMaxWaitCredit);
+  if (value.is_evaluated())
+    code.waits = std::max(std::min<int64_t>(code.waits, 0) - 1, -policy::kMaxWaitCredit);
   visit(value);
 }
 
 // A parked thunk can no longer be lent, and what it has yet to do is unknown. Cheap thunks of its code say
 // nothing of that, so a packet stops guessing after a few.
 void Ahead::note_pinned() {
-  if (++pinned_ > kMostPinned) time_left_ = 0ns;
+  if (++pinned_ > policy::kMostPinned) time_left_ = 0ns;
 }
 
 // A cheap thunk may chance upon a task that has not had its turn. One that makes sparks is surely work.
 bool Ahead::waits_often() {
   CodeTable::Code& code = *attempt_.code;
-  return tables_.machine.sparks().created() != attempt_.sparks_before || ++code.waits > kFreeWaits;
+  return tables_.machine.sparks().created() != attempt_.sparks_before ||
+         ++code.waits > policy::kFreeWaitsForWork;
 }
 
 bool Ahead::take_extra() {
@@ -250,8 +230,8 @@ bool Ahead::take_extra() {
     const Entry entry = directory.find(extras_[extras_taken_++]);
     if (plan_.skips(directory, entry)) continue;
     if (extras_taken_ <= plan_.sure_extras) {
-      earned_by_extras_bytes_ += kBytesPerSureExtra;
-      share_ends_ = bytes_ + kBytesPerSureExtra;
+      earned_by_extras_bytes_ += policy::kBytesPerSureExtra;
+      share_ends_ = bytes_ + policy::kBytesPerSureExtra;
     }
     is_at_root_ = true;
     limit_bytes_ = plan_.goes_on ? plan_.total_bytes : bytes_ + plan_.extra_bytes(root_bytes_);

@@ -7,15 +7,10 @@
 
 #include "graph/codec/packet.h"
 #include "graph/names/tables.h"
+#include "policy/reading.h"
 
 namespace lazuli::graph {
 namespace {
-
-constexpr size_t kLeastReadBytes = 2048;
-constexpr size_t kLimitPerRunner = 64;
-constexpr size_t kHeapBytesPerByte = 32;
-constexpr Duration kTimePerByte = 200ns;
-constexpr Duration kTimePerGoal = 8ms;
 
 // About what a cell takes in a packet.
 size_t bytes_of(Value cell) {
@@ -32,7 +27,8 @@ class Forerunners::Runner : public machine::Goals {
 
   void allow(size_t bytes) {
     bytes_left_ = std::max(bytes_left_, bytes);
-    time_left_ = std::max(time_left_, kTimePerGoal + kTimePerByte * static_cast<int64_t>(bytes));
+    time_left_ =
+        std::max(time_left_, policy::kTimePerGoal + policy::kRunnerTimePerByte * static_cast<int64_t>(bytes));
   }
 
   std::optional<Value> next_goal() override {
@@ -62,8 +58,8 @@ class Forerunners::Runner : public machine::Goals {
   bool should_sleep(Duration took, size_t made_bytes) override {
     time_left_ -= took;
     is_too_large_ = is_too_large_ || made_bytes > most_heap_bytes();
-    if ((goal_time_ += took) > kTimePerGoal) bytes_left_ = 0;
-    return is_too_large_ || goal_time_ > kTimePerGoal;
+    if ((goal_time_ += took) > policy::kTimePerGoal) bytes_left_ = 0;
+    return is_too_large_ || goal_time_ > policy::kTimePerGoal;
   }
 
   [[nodiscard]] bool is_over() const { return bytes_left_ == 0 || time_left_ <= 0ns || is_too_large_; }
@@ -80,7 +76,9 @@ class Forerunners::Runner : public machine::Goals {
   static bool is_cheap(const CodeTable::Code& code) {
     return code.is_wanted && !code.is_sparked && code.cost < CodeTable::kTrivial;
   }
-  [[nodiscard]] size_t most_heap_bytes() const { return tables_.heap.limit_bytes() / kLimitPerRunner; }
+  [[nodiscard]] size_t most_heap_bytes() const {
+    return tables_.heap.limit_bytes() / policy::kLimitPerRunner;
+  }
 
   Tables& tables_;
   const size_t cell_bytes_;
@@ -99,8 +97,9 @@ Forerunners::~Forerunners() { tables_.heap.remove_roots(this); }
 
 void Forerunners::run_ahead(Value list, size_t read_bytes) {
   const heap::Heap& heap = tables_.heap;
-  if (read_bytes < (tables_.options.packet_bytes == 0 ? kLeastReadBytes : 0) || is_leaf(list) ||
-      list.kind() != Kind::Constructor || list.header().pointers() == 0 ||
+  if (!policy::kForerunners.applies(tables_.options.packet_bytes != 0 ||
+                                    read_bytes >= policy::kLeastReadBytes) ||
+      is_leaf(list) || list.kind() != Kind::Constructor || list.header().pointers() == 0 ||
       heap.old_bytes() > heap.limit_bytes() / 2)
     return;
   size_t steps = 64;
@@ -109,7 +108,8 @@ void Forerunners::run_ahead(Value list, size_t read_bytes) {
     if (const Value value = follow(element); value.is_evaluated() && !value.is_immediate())
       cell_bytes += estimate_.bytes_behind(value, steps);
   }
-  const size_t bytes = std::min(2 * read_bytes, heap.limit_bytes() / kLimitPerRunner / kHeapBytesPerByte);
+  const size_t bytes =
+      std::min(2 * read_bytes, heap.limit_bytes() / policy::kLimitPerRunner / policy::kHeapBytesPerByte);
 
   // A list that has been made far beyond this stretch has another reader, or its own producer.
   const Header header = list.header().unmarked();

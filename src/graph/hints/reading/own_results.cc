@@ -5,12 +5,10 @@
 
 #include "graph/codec/packet.h"
 #include "heap/collector.h"
+#include "policy/reading.h"
 
 namespace lazuli::graph {
 namespace {
-
-// Every collection visits them.
-constexpr size_t kMostWatched = 4096;
 
 bool is_structure(Value value) { return value.is_evaluated() && !is_leaf(value); }
 
@@ -24,7 +22,9 @@ OwnResults::OwnResults(Tables& tables, Regions& regions, TreeRecipes& trees)
 OwnResults::~OwnResults() { tables_.heap.remove_roots(this); }
 
 void OwnResults::watch(Value spark, uint32_t code) {
-  if (watched_.size() == kMostWatched) watched_.erase(watched_.begin(), watched_.begin() + kMostWatched / 2);
+  if (!policy::kOwnResults) return;
+  if (watched_.size() == policy::kMostWatched)
+    watched_.erase(watched_.begin(), watched_.begin() + policy::kMostWatched / 2);
   watched_.push_back({spark, code});
 }
 

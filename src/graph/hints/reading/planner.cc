@@ -2,18 +2,9 @@
 
 #include <algorithm>
 
+#include "policy/reading.h"
+
 namespace lazuli::graph {
-namespace {
-
-// For the neighbours of a thunk in a spark's input.
-constexpr size_t kInputSpareBytes = size_t{16} << 10;
-// Measuring takes as long as packing, and what a probe enters is seldom small.
-constexpr size_t kWholeProbeBytes = size_t{8} << 10;
-constexpr size_t kMinWindowBytes = size_t{128} << 10;
-// A packet's objects take many times its size, and must be a small part of the memory limit.
-constexpr size_t kLimitPerPacket = 256;
-
-}  // namespace
 
 Plan Planner::plan(PeerId asker, const Fetch& fetch, Entry entry) {
   Plan plan{.reader = asker,
@@ -41,7 +32,7 @@ Plan Planner::plan(PeerId asker, const Fetch& fetch, Entry entry) {
   const bool is_thunk = entry != kNoEntry && !tables_.directory.has(entry, Flag::Copy);
   if (is_thunk)
     plan.spare_bytes = plan.lends       ? plan.budget_bytes
-                       : fetch.is_first ? kInputSpareBytes
+                       : fetch.is_first ? policy::kInputSpareBytes
                                         : std::min(plan.budget_bytes, 2 * kFirstPacketBytes);
   return plan;
 }
@@ -51,19 +42,20 @@ void Planner::set_budgets(Plan& plan, const Fetch& fetch, Entry entry) {
     plan.budget_bytes = plan.total_bytes = tables_.options.packet_bytes;
     return;
   }
-  const size_t most_bytes = tables_.heap.limit_bytes() / kLimitPerPacket;
-  const size_t window_bytes = std::min(
-      std::clamp(tables_.links.window_bytes(plan.reader), kMinWindowBytes, kMaxPacketBytes), most_bytes);
+  const size_t most_bytes = tables_.heap.limit_bytes() / policy::kLimitPerPacket;
+  const size_t window_bytes =
+      std::min(std::clamp(tables_.links.window_bytes(plan.reader), policy::kMinWindowBytes, kMaxPacketBytes),
+               most_bytes);
   const bool is_depth_first = fetch.order == Order::DepthFirst;
   // A spark reads most of an input that is its alone.
-  const size_t least_bytes = plan.lends && is_depth_first ? kMinWindowBytes : 0;
+  const size_t least_bytes = plan.lends && is_depth_first ? policy::kMinWindowBytes : 0;
   plan.budget_bytes = std::min(std::max(fetch.budget_bytes, least_bytes), window_bytes);
   plan.total_bytes = fetch.goes_on ? plan.budget_bytes : window_bytes;
 
   if (entry == kNoEntry || fetch.budget_bytes >= kLargePacketBytes || fetch.order == Order::Spine) return;
   // What costs less than another round trip goes whole. The measure leaves out addresses.
   const size_t whole_bytes =
-      std::min(is_depth_first ? kLargePacketBytes : kWholeProbeBytes, window_bytes / 2);
+      std::min(is_depth_first ? kLargePacketBytes : policy::kWholeProbeBytes, window_bytes / 2);
   const Value subject = tables_.directory.value(entry);
   if (measure_.fits({&subject, 1}, plan.resends ? kNoPeer : plan.reader, Measure::Scope::All, whole_bytes)) {
     plan.budget_bytes =

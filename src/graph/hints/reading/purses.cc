@@ -2,19 +2,9 @@
 
 #include <algorithm>
 
+#include "policy/reading.h"
+
 namespace lazuli::graph {
-namespace {
-
-constexpr size_t kWaitsPerLookUp = 4;  // In a deep tree, at most.
-constexpr size_t kEarlyWaitsPerWait = 16;
-constexpr size_t kRememberedTasks = 4096;
-constexpr size_t kFreeWaits = 1;
-constexpr size_t kGrowingWaits = 4;
-// A packet's objects take many times its size.
-constexpr size_t kLimitPerCredit = 256;
-constexpr size_t kMaxListed = 1024;
-
-}  // namespace
 
 int64_t Purses::least_bytes() const {
   const size_t fixed_bytes = tables_.options.packet_bytes;
@@ -57,14 +47,15 @@ void Purses::add(Frontier frontier, const Placeholder& asked) {
 
 // Sparks that each look up one item must not bring the whole table.
 bool Purses::counts(uint64_t task) {
-  if (waits_by_task_.size() == kRememberedTasks) waits_by_task_.clear();
-  return ++waits_by_task_[task] > kWaitsPerLookUp || ++early_waits_ % kEarlyWaitsPerWait == 0;
+  if (waits_by_task_.size() == policy::kRememberedTasks) waits_by_task_.clear();
+  return ++waits_by_task_[task] > policy::kWaitsPerLookUp || ++early_waits_ % policy::kEarlyWaitsPerWait == 0;
 }
 
 void Purses::earn(Purse& purse) const {
-  if (purse.is_closed || ++purse.waits <= kFreeWaits) return;
-  purse.credit_bytes = std::min(least_bytes() << 2 * std::min(purse.waits - 1 - kFreeWaits, kGrowingWaits),
-                                static_cast<int64_t>(tables_.heap.limit_bytes() / kLimitPerCredit));
+  if (purse.is_closed || ++purse.waits <= policy::kFreeWaits) return;
+  purse.credit_bytes =
+      std::min(least_bytes() << 2 * std::min(purse.waits - 1 - policy::kFreeWaits, policy::kGrowingWaits),
+               static_cast<int64_t>(tables_.heap.limit_bytes() / policy::kLimitPerPurse));
 }
 
 // Whoever waits for two columns of one result reads rows, and so earns for all of them.
@@ -88,14 +79,14 @@ std::vector<std::shared_ptr<Purse>> Purses::earn_as_result(const Placeholder& pa
 
 std::vector<std::shared_ptr<Purse>> Purses::earn(Placeholder& record, uint64_t task) {
   // A wait for a thunk may be one for work.
-  if (!record.reading.purse || !record.is_ready() || record.is_in_repair()) return {};
+  if (!policy::kPurses || !record.reading.purse || !record.is_ready() || record.is_in_repair()) return {};
   std::vector<std::shared_ptr<Purse>> earners = earn_as_result(record);
   // A scan grows by itself. A small one may only be the first branch of many.
   const Wish& wish = record.reading.wish;
   const bool is_scan =
       wish.order == Order::Spine || (wish.goes_on && (wish.budget_bytes >= kLargePacketBytes ||
                                                       record.reading.frontier->members.size() == 1));
-  if (!is_scan && counts(task)) earn(*earners.emplace_back(record.reading.purse));
+  if (policy::kPurses.applies(!is_scan && counts(task))) earn(*earners.emplace_back(record.reading.purse));
   return earners;
 }
 
@@ -106,7 +97,7 @@ std::vector<Purses::Purchase> Purses::spend(const std::shared_ptr<Purse>& purse,
   if (awaited != nullptr && purse->credit_bytes > 0 && !is_open(purse->requests[awaited->source]))
     purchases.push_back({awaited, {.address = awaited->address, .goes_on = true}});
   std::vector<Id> listed;
-  while (purse->credit_bytes > 0 && !purse->members.empty() && listed.size() < kMaxListed) {
+  while (purse->credit_bytes > 0 && !purse->members.empty() && listed.size() < policy::kMaxListed) {
     const Id id = purse->members.front();
     purse->members.pop_front();
     Placeholder* record = tables_.placeholders.find(id);

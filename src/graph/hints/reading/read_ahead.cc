@@ -3,17 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "policy/reading.h"
+
 namespace lazuli::graph {
 namespace {
-
-constexpr size_t kProbeBytes = 256;
-constexpr size_t kSlowGrowthBytes = size_t{16} << 10;
-constexpr size_t kExtras = 32;
-// A spark can do nothing until it has its input, and a small table of thunks should take one round trip.
-constexpr size_t kInputExtras = 256;
-constexpr size_t kMaxScanExtras = 1024;
-constexpr size_t kSearchedPerExtra = 4;
-constexpr size_t kMaxScattered = 64;
 
 bool is_idle(const Placeholder* record) {
   return record != nullptr && !record->is_asked() && !record->is_in_repair();
@@ -30,7 +23,7 @@ bool is_next(Placeholders& placeholders, Frontier& frontier, size_t index) {
 // from the last to the first.
 void turn_if_read_backwards(Placeholders& placeholders, Frontier& frontier, size_t index) {
   std::vector<Id>& members = frontier.members;
-  if (frontier.cursor != members.size() || index + 2 != members.size() || members.size() <= kExtras ||
+  if (frontier.cursor != members.size() || index + 2 != members.size() || members.size() <= policy::kExtras ||
       frontier.order != Order::DepthFirst)
     return;
   std::ranges::reverse(members);
@@ -52,7 +45,7 @@ size_t bytes_before(const Frontier& frontier, size_t index) {
 }  // namespace
 
 void note_miss(Placeholders& placeholders, Placeholder& record) {
-  if (!record.reading.frontier || record.reading.wish.budget_bytes != 0) return;
+  if (!policy::kReadAhead || !record.reading.frontier || record.reading.wish.budget_bytes != 0) return;
   Frontier& frontier = *record.reading.frontier;
   turn_if_read_backwards(placeholders, frontier, record.reading.index);
   const bool is_in_order = is_next(placeholders, frontier, record.reading.index);
@@ -61,21 +54,21 @@ void note_miss(Placeholders& placeholders, Placeholder& record) {
   const size_t bytes = std::max(2 * frontier.bytes, kFirstPacketBytes);
   const size_t extras = frontier.scan_length < 2 ? frontier.misses
                         : frontier.spark_code && frontier.order == Order::Spine
-                            ? kExtras
+                            ? policy::kExtras
                             : 2 * (frontier.misses + frontier.extras);
 
   if (!is_in_order && Placeholders::id(record) == frontier.spine) {
     record.reading.wish = {.budget_bytes = 2 * bytes, .order = Order::Spine};
   } else if (is_first && is_in_order && frontier.order == Order::DepthFirst) {
-    record.reading.wish = {.budget_bytes = (bytes < kSlowGrowthBytes ? 1 : 2) * bytes,
+    record.reading.wish = {.budget_bytes = (bytes < policy::kSlowGrowthBytes ? 1 : 2) * bytes,
                            .extras = frontier.members.size(),
                            .goes_on = true};
   } else if (record.is_ready()) {
     record.reading.wish =
-        is_in_order ? Wish{kFirstPacketBytes, extras} : Wish{kProbeBytes, 0, Order::BreadthFirst};
+        is_in_order ? Wish{kFirstPacketBytes, extras} : Wish{policy::kProbeBytes, 0, Order::BreadthFirst};
   } else {
-    const bool is_probe =
-        !is_in_order && frontier.bytes > 0 && bytes < kSlowGrowthBytes && frontier.order != Order::Spine;
+    const bool is_probe = !is_in_order && frontier.bytes > 0 && bytes < policy::kSlowGrowthBytes &&
+                          frontier.order != Order::Spine;
     record.reading.wish = {
         .budget_bytes = bytes, .extras = extras, .order = is_probe ? Order::BreadthFirst : Order::DepthFirst};
   }
@@ -89,7 +82,7 @@ void size_fetch(Placeholders& placeholders, const Placeholder& record, Fetch& fe
   fetch.read_bytes = wish.read_bytes;
   fetch.order = wish.order;
   fetch.goes_on = wish.goes_on;
-  if (!record.reading.frontier || record.is_in_repair()) return;
+  if (!policy::kReadAhead || !record.reading.frontier || record.is_in_repair()) return;
 
   Frontier& frontier = *record.reading.frontier;
   fetch.is_first = frontier.is_input;
@@ -100,14 +93,14 @@ void size_fetch(Placeholders& placeholders, const Placeholder& record, Fetch& fe
   if (record.was_dropped && last != nullptr && last != &record && last->is_asked()) return;
   frontier.request = Placeholders::id(record);
   fetch.sure_extras = wish.extras;
-  size_t wanted = frontier.is_input && frontier.misses == 1 ? kInputExtras : kExtras;
-  wanted = wish.goes_on ? kMaxScanExtras : std::clamp(wish.extras, wanted, kMaxScanExtras);
+  size_t wanted = frontier.is_input && frontier.misses == 1 ? policy::kInputExtras : policy::kExtras;
+  wanted = wish.goes_on ? policy::kMaxScanExtras : std::clamp(wish.extras, wanted, policy::kMaxScanExtras);
   if (wish.order == Order::Spine || (record.is_ready() && !wish.goes_on && frontier.scan_length < 2))
     wanted = 0;
 
   const std::vector<Id>& members = frontier.members;
-  for (size_t i = 1; i < members.size() && i <= kSearchedPerExtra * wanted && fetch.extras.size() < wanted;
-       ++i) {
+  for (size_t i = 1;
+       i < members.size() && i <= policy::kSearchedPerExtra * wanted && fetch.extras.size() < wanted; ++i) {
     const Placeholder* other = placeholders.find(members[(record.reading.index + i) % members.size()]);
     if (is_idle(other) && other->source == record.source && other->was_dropped == record.was_dropped) {
       fetch.extras.push_back(other->address);
@@ -119,7 +112,7 @@ std::vector<Placeholder*> scattered_followers(Placeholders& placeholders, const 
   std::vector<Placeholder*> followers;
   if (!record.reading.frontier || record.reading.frontier->scan_length < 2) return followers;
   const std::vector<Id>& members = record.reading.frontier->members;
-  const size_t wanted = std::min(4 * record.reading.frontier->scan_length, kMaxScattered);
+  const size_t wanted = std::min(4 * record.reading.frontier->scan_length, policy::kMaxScattered);
   for (size_t i = record.reading.index + 1; i < std::min(record.reading.index + 1 + wanted, members.size());
        ++i) {
     Placeholder* other = placeholders.find(members[i]);

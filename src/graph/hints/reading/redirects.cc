@@ -2,17 +2,9 @@
 
 #include <vector>
 
+#include "policy/reading.h"
+
 namespace lazuli::graph {
-namespace {
-
-// Readers beyond these are redirected. The node that a copy came from counts as one. What is evaluated
-// mostly spreads in regions, which have a tree of their own, so only its first packets need relays.
-constexpr size_t kMaxReaders = 7;
-constexpr size_t kMaxWaiters = 6;
-// An input that many loans have mentioned is likely to be read to its end.
-constexpr size_t kMaxWaitersForInput = 3;
-
-}  // namespace
 
 void note_common(Tables& tables, const Placeholder& asked, PeerId sender, Value value,
                  const Frontier& frontier) {
@@ -80,8 +72,10 @@ PeerId Redirects::relay_for(Entry entry, PeerId asker, const Fetch& fetch) {
   const Placeholder* record = tables_.placeholders.of(directory.value(entry));
   if (record != nullptr && record->source == asker) return kNoPeer;
   std::vector<PeerId> readers = directory.readers(entry);
-  const size_t most_waiters = fetch.is_first ? kMaxWaitersForInput : kMaxWaiters;
-  if (readers.size() < (directory.value(entry).is_evaluated() ? kMaxReaders : most_waiters)) return kNoPeer;
+  const size_t most_waiters = fetch.is_first ? policy::kMaxWaitersForInput : policy::kMaxWaiters;
+  if (!policy::kRelays.applies(readers.size() >=
+                               (directory.value(entry).is_evaluated() ? policy::kMaxReaders : most_waiters)))
+    return kNoPeer;
   std::erase_if(readers, [&](PeerId peer) {
     return peer == kSelf || peer == fetch.address.origin || tables_.links.is_suspected(peer);
   });

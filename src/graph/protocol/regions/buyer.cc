@@ -7,26 +7,14 @@
 
 #include "graph/codec/packet.h"
 #include "policy/credit.h"
+#include "policy/reading.h"
 
 namespace lazuli::graph {
 namespace {
 
-// What one family may have asked for and not yet decoded.
-constexpr size_t kMostCreditBytes = size_t{32} << 20;
-constexpr size_t kLimitPerCredit = 64;
-// Beyond its credit, a wait may bring so many pieces.
-constexpr size_t kFreePieces = 16;
-// A purchase has all of a region sealed, so the credit must cover one part in so many.
-constexpr int64_t kBytesPerCreditByte = 8;
-constexpr size_t kMaxSiblings = 2048;
-constexpr uint32_t kReadingsOfAColumn = 4;
-constexpr uint64_t kLargestPerMeanColumn = 8;
-constexpr uint32_t kWaitsPerWhole = 6;  // For one region, whatever its columns.
-constexpr size_t kMaxHabits = 128;
 constexpr uint8_t kMaxRedirects = 8;
 // A relay may be waiting for a long seal, or may have lost its core.
 constexpr Duration kPatienceWithRelay = 2s;
-constexpr size_t kRememberedTasks = 4096;
 
 // A task may want only a look at the top of each of many large regions, and it waits for their seals too.
 // The first of a family may seem small and yet be a long list, of which it reads ten cells.
@@ -52,7 +40,7 @@ void visit_siblings(Family& family, const Visit& visit) {
     return members[index]->is_cut_off || !members[index]->is_rooted || visit(*members[index]);
   };
   const bool has_last = first < members.size() && members[first]->supply.serial == family.last.serial;
-  for (size_t index = first; index < std::min(members.size(), first + kMaxSiblings); ++index) {
+  for (size_t index = first; index < std::min(members.size(), first + policy::kMaxSiblings); ++index) {
     const uint32_t column = members[index]->label.column;
     const bool is_in_row =
         index == first
@@ -61,7 +49,7 @@ void visit_siblings(Family& family, const Visit& visit) {
     if (!(family.is_crossed || is_in_row) || !goes_on(index)) return;
   }
   if (!family.is_crossed) return;
-  for (size_t index = first; index-- > first - std::min(first, kMaxSiblings);) {
+  for (size_t index = first; index-- > first - std::min(first, policy::kMaxSiblings);) {
     if (members[index]->supply.cohort != family.last.cohort || !goes_on(index)) return;
   }
 }
@@ -90,7 +78,7 @@ void Buyer::want(Value remote, uint64_t task) {
   earn(family, region.home(), earns(region, reference.piece) ? 1 : 0, {});
   if (family.is_read_in_columns()) buy_habits(family);
   ask_for(region, reference.piece, reference.span);
-  if (region.is_rooted && ++region.supply.waits >= kWaitsPerWhole) buy_rest(region);
+  if (region.is_rooted && ++region.supply.waits >= policy::kWaitsPerWhole) buy_rest(region);
   sort_leads();
   buy_leads(family);
   if (region.is_rooted)
@@ -184,12 +172,12 @@ void Buyer::wake() {
 }
 
 void Buyer::note_place(Family& family, Family::Place place, uint64_t task) {
-  if (family.places.size() == kRememberedTasks) family.places.clear();
+  if (family.places.size() == policy::kRememberedTasks) family.places.clear();
   place.readings = family.readings_of(place.column);
   family.last = place;
   if (place.column != kNoColumn) {
     std::erase_if(family.habits, [&](Family::Habit habit) { return habit.column == place.column; });
-    if (family.habits.size() == kMaxHabits) family.habits.erase(family.habits.begin());
+    if (family.habits.size() == policy::kMaxHabits) family.habits.erase(family.habits.begin());
     family.habits.push_back({place.column, place.readings, family.all_readings});
   }
   const auto [found, is_new] = family.places.try_emplace(task, place);
@@ -198,7 +186,7 @@ void Buyer::note_place(Family& family, Family::Place place, uint64_t task) {
                              place.serial - before.serial <= place.column - before.column;
   // A task that reads one whole column after another also waits in the same row each time.
   const bool has_read_column =
-      family.is_crossed && family.readings_of(before.column) - before.readings >= kReadingsOfAColumn;
+      family.is_crossed && family.readings_of(before.column) - before.readings >= policy::kReadingsOfAColumn;
   const bool is_same_row = (before.serial == place.serial && !has_read_column) || place.is_part;
   if (before.serial != place.serial && !is_later_part && !std::exchange(family.is_crossed, true))
     ++family.changes;
@@ -214,10 +202,11 @@ void Buyer::note_place(Family& family, Family::Place place, uint64_t task) {
 }
 
 int64_t Buyer::most_credit_bytes() const {
+  if (!policy::kBuying) return 0;
   const size_t fixed_bytes = tables_.options.packet_bytes;
-  const size_t most_bytes = fixed_bytes != 0
-                                ? 4 * fixed_bytes
-                                : std::min(kMostCreditBytes, tables_.heap.limit_bytes() / kLimitPerCredit);
+  const size_t most_bytes = fixed_bytes != 0 ? 4 * fixed_bytes
+                                             : std::min(policy::kMostCreditBytes,
+                                                        tables_.heap.limit_bytes() / policy::kLimitPerCredit);
   return static_cast<int64_t>(most_bytes);
 }
 
@@ -239,7 +228,7 @@ void Buyer::earn(Family& family, PeerId source, uint64_t waits, Duration waited)
 void Buyer::ask_for(Region& region, uint32_t piece, uint32_t span) {
   const Family& family = *region.supply.family;
   const int64_t credit_bytes =
-      std::max(family.credit_bytes, static_cast<int64_t>(kFreePieces * regions_.sizes().piece_bytes));
+      std::max(family.credit_bytes, static_cast<int64_t>(policy::kFreePieces * regions_.sizes().piece_bytes));
   if (region.state() == Region::State::Named) {
     const auto likely_bytes = static_cast<int64_t>(std::max(family.mean_bytes, region.label.estimate_bytes));
     open(region, {piece, span, static_cast<uint64_t>(credit_bytes), family.takes_rows(), true},
@@ -261,7 +250,7 @@ void Buyer::buy_column(Family& family, uint32_t column) {
 void Buyer::buy_habits(Family& family) {
   const std::span fresh(std::ranges::upper_bound(family.members, family.habit_serial, {}, serial_of),
                         family.members.end());
-  if (fresh.empty()) return;
+  if (!policy::kHabits || fresh.empty()) return;
   family.habit_serial = serial_of(fresh.back());
   if (!family.is_crossed) return;
   for (Family::Habit& habit : family.habits) {
@@ -271,7 +260,7 @@ void Buyer::buy_habits(Family& family) {
   // It has been passed over, while a good part of the others have been read.
   std::erase_if(family.habits, [&, others = 1 + family.habits.size() / 4](const Family::Habit& habit) {
     return habit.bought > 0 && family.all_readings - habit.family_readings >
-                                   others * std::max<uint64_t>(habit.bought, kReadingsOfAColumn);
+                                   others * std::max<uint64_t>(habit.bought, policy::kReadingsOfAColumn);
   });
   std::vector<uint32_t> columns;
   for (Family::Habit& habit : family.habits) {
@@ -291,7 +280,8 @@ void Buyer::buy_columns(Region& region, std::span<const uint32_t> columns) {
   } else if (region.state() == Region::State::Named) {
     const uint64_t column_bytes = std::max(family.column_bytes, regions_.sizes().piece_bytes);
     open(region,
-         {.budget_bytes = kLargestPerMeanColumn * column_bytes, .columns = {columns.begin(), columns.end()}},
+         {.budget_bytes = policy::kLargestPerMeanColumn * column_bytes,
+          .columns = {columns.begin(), columns.end()}},
          static_cast<int64_t>((1 + columns.size()) * column_bytes));
   } else if (region.is_known()) {
     for (const uint32_t column : columns) ask_for_column(region, column);
@@ -303,7 +293,8 @@ void Buyer::buy_columns(Region& region, std::span<const uint32_t> columns) {
 void Buyer::sort_leads() {
   for (const Lead& lead : regions_.take_leads()) {
     const Region* region = regions_.find(lead.address);
-    if (region == nullptr || region->is_own() || piece::is_exit(lead.piece)) continue;
+    if (!policy::kBuyingLeads || region == nullptr || region->is_own() || piece::is_exit(lead.piece))
+      continue;
     std::vector<Lead>& leads = region->supply.family->leads;
     if (leads.size() == Lead::kMostKept) leads.erase(leads.begin(), leads.begin() + Lead::kMostKept / 2);
     leads.push_back(lead);
@@ -371,7 +362,7 @@ bool Buyer::buy_rest(Region& region) {
   if (region.state() == Region::State::Named) {
     const uint64_t likely_bytes = family.mean_bytes > 0 ? family.mean_bytes : region.label.estimate_bytes;
     if (family.credit_bytes <
-        std::min(static_cast<int64_t>(likely_bytes) / kBytesPerCreditByte, most_credit_bytes() / 2))
+        std::min(static_cast<int64_t>(likely_bytes) / policy::kBytesPerCreditByte, most_credit_bytes() / 2))
       return false;
     const int64_t cost_bytes = std::min(family.credit_bytes, static_cast<int64_t>(likely_bytes));
     open(region,
