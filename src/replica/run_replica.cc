@@ -33,10 +33,8 @@ void renew_claim(Descriptor& claim, const std::filesystem::path& folder) {
   claim = store::claim_folder(folder);
 }
 
-}  // namespace
-
-void run_replica(const ReplicaOptions& options) {
-  Descriptor claim = store::claim_folder(options.data_dir);
+// Until it is told to stop, or has set its database aside.
+void serve(const ReplicaOptions& options, Descriptor& claim, bool& announced) {
   const auto transport = net::SocketTransport::open({.credential = options.config.credential,
                                                      .listen = options.listen,
                                                      .accept_users = true,
@@ -52,19 +50,23 @@ void run_replica(const ReplicaOptions& options) {
     return std::chrono::system_clock::now().time_since_epoch() - now().time_since_epoch();
   };
   Pulse pulse(store::kLeastSnapshotTime);
+  bool is_set_aside = false;
   const store::ReplicaSettings settings{
       .replicas = options.config.replicas,
       .unix_offset = unix_offset,
       .cluster = options.config.id.value_or(Hash()),
       .fresh_now = unadjusted_now,
-      .has_stood_still = [&pulse](Time since) { return pulse.has_stopped_since(since); }};
+      .has_stood_still = [&pulse](Time since) { return pulse.has_stopped_since(since); },
+      .on_set_aside = [&is_set_aside] { is_set_aside = true; }};
   store::Replica replica(*transport, settings, disk, compiler);
   spdlog::info("{} listens at {}", options.name, options.listen.str());
 
-  bool announced = false;
-  const auto has_news = [&] { return net::StopSignals::is_raised() || (!announced && replica.serving()); };
+  const auto has_news = [&] {
+    return net::StopSignals::is_raised() || is_set_aside || (!announced && replica.serving());
+  };
   while (!net::StopSignals::is_raised()) {
     transport->run_until(replica, has_news, now() + kCountersInterval);
+    if (is_set_aside) return;
     renew_claim(claim, options.data_dir);
     if (options.on_counters) options.on_counters(replica.counters(), transport->counters());
     if (replica.serving() && !std::exchange(announced, true) && options.on_ready) {
@@ -75,6 +77,14 @@ void run_replica(const ReplicaOptions& options) {
   transport->run_until(
       replica, [&] { return replica.has_retired(); }, now() + store::Merger::kHandOverPatience);
   transport->flush(kFlushLimit);
+}
+
+}  // namespace
+
+void run_replica(const ReplicaOptions& options) {
+  Descriptor claim = store::claim_folder(options.data_dir);
+  bool announced = false;
+  while (!net::StopSignals::is_raised()) serve(options, claim, announced);
 }
 
 }  // namespace lazuli::replica

@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kMaxRequestsForEachUser = 2048;
 
-bool is_for_users(Request::BodyCase body) { return body < Request::kAddUser || body > Request::kMark; }
+bool is_for_users(Request::BodyCase body) { return body < Request::kAddUser || body > Request::kMeet; }
 bool is_for_replicas(Request::BodyCase body) { return body >= Request::kWrite; }
 
 }  // namespace
@@ -15,6 +15,7 @@ bool is_for_replicas(Request::BodyCase body) { return body >= Request::kWrite; }
 Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Disk& disk, Compiler& compiler)
     : disk_(disk),
       compiler_(compiler),
+      on_set_aside_(settings.on_set_aside),
       random_(transport.self().incarnation.low),
       clock_{executor_, settings.unix_offset},
       rpc_(transport, executor_),
@@ -22,7 +23,6 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
       ledger_(disk, settings.cluster, executor_, random_, settings.broken,
               [this](const Record& record) {
                 dispatcher_.on_stored(record);
-                marking_.on_stored(record);
                 shares_.on_stored();
                 snapshots_.on_stored(record);
               }),
@@ -31,8 +31,14 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
           settings.fresh_now ? settings.fresh_now : [this] { return executor_.now(); },
           settings.has_stood_still),
       kinship_(executor_, peers_, vetting_, ledger_, settings.cluster),
+      epochs_(
+          rpc_, peers_, vetting_, ledger_, random_, [this] { return clock_.unix_ms(); },
+          [this] {
+            merger_.hurry();
+            roster_.tell_peers();
+          }),
       loss_alarm_(rpc_, peers_, ledger_),
-      merger_(rpc_, peers_, vetting_, ledger_, loss_alarm_, settings.broken,
+      merger_(rpc_, peers_, vetting_, ledger_, epochs_, loss_alarm_, settings.broken,
               [this](const Record& record) { dispatcher_.on_left_out(record); }),
       quorum_(rpc_, peers_, vetting_, ledger_, merger_, settings.broken),
       shares_(executor_, ledger_, merger_),
@@ -77,6 +83,7 @@ Time Replica::step(Time now) {
   compiler_.poll(now);
   const Time next = executor_.run(now);
   kinship_.require_own_folder();
+  if (ledger_.is_abandoned()) on_set_aside_();
   return std::min({next, disk_.next_poll(), compiler_.next_poll()});
 }
 
@@ -92,7 +99,9 @@ Task<> Replica::hand_over() {
 void Replica::watch_clock() {
   const uint64_t life = ledger_.life();
   vetting_.watch_clock();
-  if (ledger_.life() != life) merger_.hurry();
+  if (ledger_.life() == life) return;
+  epochs_.hurry();
+  merger_.hurry();
 }
 
 Task<> Replica::handle(Incoming incoming) {
@@ -291,6 +300,9 @@ Task<Reply> Replica::answer_member(const net::Peer& from, Request& request) {
       reply = merger_.answer_merge(peers_.index_of(from.address), request.merge());
       reply.mutable_standing()->set_unix_ms(clock_.unix_ms());
       break;
+    case Request::kMeet:
+      *reply.mutable_meeting() = epochs_.introduction();
+      break;
     case Request::kRecognise:
       co_return kinship_.answer(request.recognise());
     case Request::kLossAlarm:
@@ -356,8 +368,6 @@ Task<Reply> Replica::answer_when_serving(Request& request) {
       co_return find_gone_data(request.find_gone_data());
     case Request::kWitness:
       co_return co_await witnesses_.hear(request.witness());
-    case Request::kMark:
-      co_return co_await marking_.take(request.mark());
     case Request::kPutRemains:
       co_await jobs_.put_remains(request.put_remains());
       break;

@@ -22,6 +22,9 @@ struct ReplicaSettings {
   Hash cluster;                               // Its id.
   std::function<Time()> fresh_now;            // As in Vetting. Without it, the time of the step.
   std::function<bool(Time)> has_stood_still;  // As in Vetting.
+  // Called at each step once the folder has been set aside. What the services remember is then of another
+  // history, so the replica must be destroyed, and made anew with a new transport.
+  std::function<void()> on_set_aside;
 };
 
 class Replica : public net::Process {
@@ -58,6 +61,7 @@ class Replica : public net::Process {
 
   Disk& disk_;
   Compiler& compiler_;
+  const std::function<void()> on_set_aside_;
   std::mt19937_64 random_;
   Executor executor_;
   const WallClock clock_;
@@ -66,14 +70,14 @@ class Replica : public net::Process {
   Ledger ledger_;
   Vetting vetting_;
   Kinship kinship_;
+  Epochs epochs_;
   LossAlarm loss_alarm_;
   Merger merger_;
   Quorum quorum_;
   DiskShares shares_;
   Roster roster_;
   WitnessService witnesses_{rpc_, ledger_, quorum_, loss_alarm_, roster_};
-  Marking marking_{executor_, peers_, ledger_, quorum_, clock_};
-  Hearing hearing_{rpc_, ledger_, merger_, loss_alarm_, roster_, marking_};
+  Hearing hearing_{rpc_, ledger_, merger_, loss_alarm_, roster_};
   CodeService code_;
   Dispatcher dispatcher_;
   ModuleService modules_;

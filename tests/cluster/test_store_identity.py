@@ -134,7 +134,8 @@ def test_an_unnamed_folder_of_another_cluster_is_refused(replicas, tmp_path):
 
     sql(tmp_path / "old/store.db", re.search('"(INSERT .*)"', replicas.log(0))[1])
     assert start_on(replicas, tmp_path / "old")
-    wait_for(lambda: (replicas.records(1) or set()) > held, "a peer to copy its records")
+    assert replicas.records(1) == replicas.records(2) == held
+    assert (tmp_path / "old/abandoned-1-store.db").exists()
 
 
 def test_an_unnamed_folder_of_another_cluster_is_refused_though_it_is_damaged(replicas, tmp_path):
@@ -192,7 +193,10 @@ def test_a_file_of_which_too_little_is_left_to_be_known_is_mended_from_the_peers
 
 def test_a_cluster_that_holds_nothing_takes_an_old_backup_only_on_the_operators_word(replicas, tmp_path):
     load_old_store(tmp_path / "old")
-    replicas.stop(0)
+    replicas.stop(*ALL)
+    for number in (1, 2):
+        shutil.rmtree(replicas.data(number))
+        replicas.replica(number)
     assert is_taken_only_on_the_operators_word(replicas, tmp_path / "old")
     wait_for(lambda: replicas.records(1), "a peer to copy it")
 
@@ -230,7 +234,8 @@ def test_unnamed_folders_are_told_apart_in_an_upgrade(tmp_path, others):
             assert is_taken_only_on_the_operators_word(replicas, replicas.data(0))
         if others == "foreign":
             assert replicas.processes[0].wait(timeout=60) == 1
-            wait_for(lambda: "serving" in replicas.log(1), "the others to serve")
+            shutil.rmtree(replicas.data(0))
+            replicas.up(0)
             assert replicas.records(1) == replicas.records(2) == theirs
         else:
             replicas.wait_for_merge(*ALL)

@@ -97,9 +97,6 @@ def test_a_backup_of_an_abandoned_history_is_set_aside(replicas, tmp_path):
             shutil.copy(tmp_path / name, replicas.file(number))
         replicas.up(*numbers)
 
-    def marks(file):
-        return set(sql(file, "SELECT key FROM records WHERE substr(key, 1, 1) = x'48' AND rank = 1"))
-
     def save():
         job = replicas.submit("--time-limit=60", "--id=k", tmp_path / "Echo.hs", "--", "k")
         replicas.ok("result", "--wait", job)
@@ -114,7 +111,6 @@ def test_a_backup_of_an_abandoned_history_is_set_aside(replicas, tmp_path):
     restore("monday.db", *ALL)
     replicas.node()
     job = save()
-    wait_for(lambda: marks(replicas.file(1)) & marks(replicas.file(2)) - marks(tmp_path / "tuesday.db"), "a mark")
     restore("tuesday.db", 0)
     replicas.stop(0)
     for file in replicas.data(0).glob("store.db*"):

@@ -43,7 +43,7 @@ def test_an_old_store_opens_whole(tmp_path, program, commit):
             time.sleep(milliseconds / 1000)
             replicas.stop(0, how=signal.SIGKILL)
         replicas.up(*ALL)
-        wait_for(lambda: all(sql(replicas.file(number), "PRAGMA user_version") == [(4,)] for number in ALL),
+        wait_for(lambda: all(sql(replicas.file(number), "PRAGMA user_version") == [(5,)] for number in ALL),
                  "a version that earlier releases refuse")
         replicas.stop(*ALL, how=signal.SIGKILL)
         replicas.up(*ALL)

@@ -11,6 +11,18 @@ foreach(rule REMOVALS_ON_MERGED GIVER_MERGED RETIRING ENDING_THE_BEQUEST)
   add_test(NAME model.hand_over.without_${rule} COMMAND ${check} 1 NO_${rule})
 endforeach()
 
+set(check ${CMAKE_CURRENT_SOURCE_DIR}/check.sh ${CMAKE_CURRENT_SOURCE_DIR}/epochs.pml)
+add_test(NAME model.epochs COMMAND ${check} 0)
+foreach(rule MEETING_ALL_THREE SINGLE_FOUNDER LIST_OF_FOUNDERS JOINING_ONLY_THE_SYNCED QUIET_ROUND)
+  add_test(NAME model.epochs.without_${rule} COMMAND ${check} 1 NO_${rule})
+endforeach()
+
+set(check ${CMAKE_CURRENT_SOURCE_DIR}/check.sh ${CMAKE_CURRENT_SOURCE_DIR}/terms.pml)
+add_test(NAME model.terms COMMAND ${check} 0)
+foreach(rule TERMS NOTING_WHAT_PEERS_SYNCED WAITING_FOR_THE_NOTES)
+  add_test(NAME model.terms.without_${rule} COMMAND ${check} 1 NO_${rule})
+endforeach()
+
 set(check ${CMAKE_CURRENT_SOURCE_DIR}/check.sh ${CMAKE_CURRENT_SOURCE_DIR}/thunk.pml)
 add_test(NAME model.thunk COMMAND ${check} 0)
 foreach(rule VALUE_BEFORE_HEADER HEADER_BEFORE_VALUE COMPARE_AND_SWAP ASKING_THE_OWNER SECOND_LOOK

@@ -49,6 +49,8 @@ class Table {
   virtual std::vector<Record> log(uint64_t after, uint64_t through, size_t limit) = 0;
   virtual uint64_t last_position() = 0;
   virtual std::string note() = 0;
+  // The companion file's bytes, or none: see Note [Epochs]. A backup of the table leaves it behind.
+  virtual std::string companion() = 0;
   // False once its file has been removed or replaced.
   virtual bool is_in_place() { return true; }
   // Whether so much erased room has yet to be given back that more would make that slower.
@@ -59,6 +61,8 @@ class Table {
   virtual void erase(std::string_view prefix) = 0;
   // The table then has this release's format.
   virtual void set_note(std::string_view note) = 0;
+  // It is synced at once, and stays even if the change is undone.
+  virtual void set_companion(std::string_view bytes) = 0;
 };
 
 // Reads what is left in the files that were set aside.
@@ -102,7 +106,7 @@ class Disk {
   virtual void reopen() = 0;
   // Moves the table out of the way, and keeps it. Call reopen() next. Throws Error.
   virtual void set_aside() = 0;
-  // Likewise, but nothing ever reads or overwrites it. It ends any salvage.
+  // Likewise, with its companion, but nothing ever reads or overwrites them. It ends any salvage.
   virtual void abandon() = 0;
   // Null unless something has been set aside since the last end_salvage(), also before a restart.
   virtual std::unique_ptr<Salvage> salvage() = 0;

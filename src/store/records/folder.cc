@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
-#include "base/error.h"
+#include "store/records/disk.h"
 
 namespace lazuli::store {
 
@@ -51,8 +51,23 @@ void abandon_database(const fs::path& folder) {
   unlink((folder / kSalvagingName).c_str());
   for (size_t number = 1;; ++number) {
     const std::string name = fmt::format("abandoned-{}-{}", number, kFileName);
-    if (!is_there(folder / name)) return rename_database(folder, name);
+    if (is_there(folder / name)) continue;
+    rename_database(folder, name);
+    // Without a database it means nothing, so it can go last.
+    std::error_code ignored;
+    return fs::rename(companion_of(folder / kFileName), companion_of(folder / name), ignored);
   }
+}
+
+void disown_copied_database(const fs::path& folder) {
+  constexpr off_t kModeOffset = 18;
+  constexpr std::array<char, 2> kRollbackMode = {1, 1};
+  const fs::path companion = companion_of(folder / kFileName);
+  const Descriptor database(open((folder / kFileName).c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 2> mode{};
+  if (pread(database.get(), mode.data(), mode.size(), kModeOffset) < 0 || mode != kRollbackMode) return;
+  if (unlink(companion.c_str()) != 0 && errno != ENOENT)
+    throw DiskUnusable("cannot remove {}: {}", companion.string(), system_reason());
 }
 
 }  // namespace lazuli::store

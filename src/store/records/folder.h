@@ -18,6 +18,14 @@ inline constexpr std::string_view kSalvagingName = "salvaging";
 // twice.
 Descriptor claim_folder(const std::filesystem::path& folder);
 
+// See Note [Epochs].
+inline std::filesystem::path companion_of(const std::filesystem::path& database) {
+  return database.string() + "-epoch";
+}
+// Removes the companion of a database that has been copied over its own, as the lack of a write-ahead log
+// shows. The database must be closed.
+void disown_copied_database(const std::filesystem::path& folder);
+
 bool is_there(const std::filesystem::path& file);
 // A file or a folder. Closing a database's descriptor drops SQLite's locks, so it must not be open.
 void sync_path(const std::filesystem::path& path);

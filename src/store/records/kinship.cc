@@ -35,16 +35,16 @@ Kinship::Kinship(Executor& executor, const Peers& peers, Vetting& vetting, Ledge
 
 void Kinship::require_own_folder() const {
   if (!is_foreign_) return;
-  DiskNote note;
-  note.set_is_vouched_for(true);
   throw DiskUnusable(
       "the data folder belongs to another cluster, it seems: it names none, and has no job, user or module "
       "in common with a peer that does. Its records are untouched. If it is another's, use this cluster's "
-      "folder "
-      "or an empty one. If you know that it is this cluster's, keep it, since it may hold the only copy of a "
-      "result. To have it taken, run this in the folder, and start the replica again: "
+      "folder or an empty one. If you know that it is this cluster's, keep it, since it may hold the only "
+      "copy "
+      "of a result. To have it taken in an upgrade or a restore of all three, run this in the folder, and "
+      "start "
+      "the replica again: "
       "sqlite3 store.db \"INSERT OR REPLACE INTO note VALUES (1, x'{}')\"",
-      absl::BytesToHexString(note_naming(cluster_, note)));
+      absl::BytesToHexString(note_naming(cluster_, {})));
 }
 
 Task<> Kinship::watch() {
@@ -104,7 +104,6 @@ Task<Kinship::Verdict> Kinship::judge() {
 Reply Kinship::answer(const Records& summaries) const {
   const Catalog& held = ledger_.contents();
   Reply reply;
-  reply.set_mark(ledger_.note().attested_mark());
   reply.set_is_established(ledger_.state() != Ledger::State::kUnnamed &&
                            !held.scan(prefix_of(Kind::kJob), {}, 1).empty());
   for (const Record& summary : summaries.records()) {

@@ -89,10 +89,12 @@ Future<Disk::Result> Ledger::set_note(DiskNote note) {
   return write_note();
 }
 
-bool Ledger::attest(const std::string& mark) {
-  if (!is_later_mark(mark, note_.attested_mark())) return false;
-  note_.set_attested_mark(mark);
-  return true;
+void Ledger::set_pedigree(Pedigree pedigree) {
+  is_live_ = true;
+  note_.clear_backup();
+  note_.clear_is_fresh();
+  note_.set_loss_alarm(std::max(note_.loss_alarm(), pedigree.epoch().loss_alarm()));
+  *note_.mutable_pedigree() = std::move(pedigree);
 }
 
 Future<Disk::Result> Ledger::write_note() {
@@ -162,14 +164,17 @@ void Ledger::check_file() {
 
 Future<Disk::Result> Ledger::write(Disk::Change change, std::function<void()> on_synced) {
   const Future<Disk::Result> ended(executor_);
+  const bool is_own = is_named_ && state_ != State::kClosed;
+  const auto note = std::make_shared<const DiskNote>(note_);
   disk_.write(
-      [cluster = cluster_, note = note_, is_own = is_named_ && state_ != State::kClosed,
-       change = std::move(change)](Table& table) {
-        if (is_own) name_cluster(table, cluster, note);
+      [cluster = cluster_, note, is_own, is_live = is_live_, change = std::move(change)](Table& table) {
+        if (is_own) name_cluster(table, cluster, *note, is_live);
         change(table);
       },
-      [this, ended, opening = opening_, on_synced = std::move(on_synced)](Disk::Result result) {
+      [this, ended, note, is_noted = is_own && is_live_, opening = opening_,
+       on_synced = std::move(on_synced)](Disk::Result result) {
         if (opening != opening_) return ended.set(Disk::Result::kFailed);
+        if (result == Disk::Result::kSynced && is_noted) synced_pedigree_ = note->pedigree();
         if (result == Disk::Result::kSynced && on_synced) on_synced();
         if (result == Disk::Result::kBroken) {
           must_set_aside_ = true;
@@ -294,7 +299,6 @@ Reply Ledger::log_after(const Cursor& cursor) {
 
   Reply page;
   *page.mutable_note() = note_;
-  page.mutable_note()->clear_attested_mark();
   for (Record& summary : catalog_.log(from, kLogPageRecords)) *page.add_records() = std::move(summary);
   page.set_more(page.records_size() == kLogPageRecords);
   page.mutable_reached()->set_life(life_);

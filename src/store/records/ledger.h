@@ -120,8 +120,9 @@ class Ledger {
   void take_name();
   // If its records were saved from a damaged file, sets them aside too, begins empty, and returns true.
   bool forgo_salvage();
-  // Sets the file aside for good, and begins empty.
+  // Sets the file aside for good, and stays closed. The second says when that is done.
   void abandon();
+  [[nodiscard]] bool is_abandoned() const { return is_abandoned_; }
 
   // Without the format and the name. Every write takes it to the disk, once the folder has the name.
   [[nodiscard]] const DiskNote& note() const { return note_; }
@@ -129,8 +130,13 @@ class Ledger {
   [[nodiscard]] const Epoch& epoch() const { return note_.pedigree().epoch(); }
   Future<Disk::Result> set_note(DiskNote note);
   Future<Disk::Result> write_note();
-  // See Note [Histories]. Returns whether that changes the note, which goes to the disk with the next write.
-  bool attest(const std::string& mark);
+
+  // These four are for Note [Epochs]. The third is empty until the disk shows that the folder is live. The
+  // fourth makes it live, and goes to the disk with the next write.
+  [[nodiscard]] bool is_live() const { return is_live_; }
+  [[nodiscard]] bool is_bare() const { return !is_live_ && !note_.is_fresh(); }
+  [[nodiscard]] const Pedigree& synced_pedigree() const { return synced_pedigree_; }
+  void set_pedigree(Pedigree pedigree);
 
   // For when the replica may have forgotten something, though its disk is sound.
   void begin_life();
@@ -180,7 +186,9 @@ class Ledger {
 
   State state_ = State::kClosed;
   bool is_named_ = false;  // Its records are known to be this cluster's, and each write sees to the note.
+  bool is_live_ = false;
   DiskNote note_;
+  Pedigree synced_pedigree_;
   std::optional<Future<Disk::Result>> merge_noted_;
   uint64_t life_ = 0;
   uint64_t opening_ = 0;  // Changes whenever it closes.
@@ -198,6 +206,7 @@ class Ledger {
   uint64_t damage_count_ = 0;
   std::set<std::string> suspects_;  // Keys whose reads went wrong.
   bool must_abandon_ = false;
+  bool is_abandoned_ = false;
   bool must_set_aside_ = false;
   bool must_forgo_salvage_ = false;
   bool has_set_aside_ = false;         // And has not merged from both peers since.

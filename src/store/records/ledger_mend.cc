@@ -24,10 +24,10 @@ constexpr Duration kCheckPause = 500us;
 constexpr Duration kVerdictPause = 10ms;
 
 // A record's checksum does not say whose it is.
-bool has_name_of(Salvage& aside, const Hash& cluster) {
+bool has_name_of(const std::vector<std::string>& notes, const Hash& cluster) {
   bool is_named = false;
   try {
-    for (const std::string& note : aside.notes()) is_named = names_cluster(note, cluster) || is_named;
+    for (const std::string& note : notes) is_named = names_cluster(note, cluster) || is_named;
   } catch (const DiskUnusable& error) {
     throw DiskUnusable("a damaged database was set aside as damaged-store.db, and {}", error.what());
   }
@@ -81,6 +81,7 @@ bool Ledger::forgo_salvage() {
 
 void Ledger::abandon() {
   must_abandon_ = true;
+  is_live_ = false;
   close_and_mend();
 }
 
@@ -98,8 +99,11 @@ Task<> Ledger::mend() {
     bool has_opened = false;
     std::string reason;
     try {
-      if (must_abandon_) disk_.abandon();
-      must_abandon_ = false;
+      if (must_abandon_) {
+        disk_.abandon();
+        is_abandoned_ = true;
+        co_return;
+      }
       if (must_set_aside_) {
         disk_.set_aside();
         must_set_aside_ = false;
@@ -176,12 +180,17 @@ void Ledger::adopt(Survey found) {
   const std::string note = disk_.synced().note();
   const bool is_named = names_cluster(note, cluster_);
   const std::unique_ptr<Salvage> aside = disk_.salvage();
-  const bool has_unnamed_aside = aside && !has_name_of(*aside, cluster_);
+  const std::vector<std::string> salvaged_notes = aside ? aside->notes() : std::vector<std::string>();
+  const bool has_unnamed_aside = aside && !has_name_of(salvaged_notes, cluster_);
   is_named_ = is_named || (found.catalog.size() == 0 && !has_unnamed_aside);
   has_set_aside_ = aside != nullptr;
   has_unread_parts_ = false;
   const Opened if_sound = found.catalog.size() == 0 ? Opened::kEmpty : Opened::kWithRecords;
-  note_ = note_on_opening(note, has_set_aside_ ? Opened::kAfterDamage : if_sound, note_, random_);
+  const Opened opened = has_set_aside_ ? Opened::kAfterDamage : if_sound;
+  DiskNote opening_note = note_on_opening(note, opened, note_, random_);
+  is_live_ = trace_pedigree(disk_.synced(), opened, salvaged_notes, cluster_, opening_note);
+  note_ = std::move(opening_note);
+  synced_pedigree_ = is_live_ ? note_.pedigree() : Pedigree();
   catalog_ = std::move(found.catalog);
   for (const Hash& folder : found.graves) add_grave(folder);
   begin_life();
@@ -252,7 +261,6 @@ Task<bool> Ledger::salvage_once(uint64_t opening) {
 void Ledger::on_merged() {
   if (note_.past() != DiskNote::MERGED) {
     note_.set_past(DiskNote::MERGED);
-    note_.clear_is_vouched_for();
     merge_noted_ = write_note();
   }
   if (std::exchange(has_set_aside_, false)) disk_.end_salvage();

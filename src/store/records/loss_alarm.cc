@@ -97,8 +97,7 @@ void LossAlarm::judge() {
 }
 
 void LossAlarm::raise() {
-  // Past the number that would accept an earlier loss.
-  advance_to((ledger_.note().loss_alarm() + 1) | 1);
+  advance_to(next_alarm(ledger_.note().loss_alarm()));
   for (const size_t peer : peers_.others()) rpc_.notify(peers_.peer(peer), news());
 }
 

@@ -32,6 +32,9 @@
 
 namespace lazuli::store {
 
+// An odd number, past the one that would accept an earlier loss.
+inline uint64_t next_alarm(uint64_t number) { return (number + 1) | 1; }
+
 class LossAlarm {
  public:
   LossAlarm(Rpc& rpc, const Peers& peers, Ledger& ledger);

@@ -27,12 +27,13 @@ bool is_about_a_run(Kind kind) {
 
 }  // namespace
 
-Merger::Merger(Rpc& rpc, const Peers& peers, Vetting& vetting, Ledger& ledger, LossAlarm& loss_alarm,
-               Rule broken, std::function<void(const Record&)> on_left_out)
+Merger::Merger(Rpc& rpc, const Peers& peers, Vetting& vetting, Ledger& ledger, const Epochs& epochs,
+               LossAlarm& loss_alarm, Rule broken, std::function<void(const Record&)> on_left_out)
     : rpc_(rpc),
       peers_(peers),
       vetting_(vetting),
       ledger_(ledger),
+      epochs_(epochs),
       loss_alarm_(loss_alarm),
       broken_(broken),
       on_left_out_(std::move(on_left_out)) {
@@ -91,6 +92,7 @@ std::optional<uint64_t> Merger::unix_ms_of(size_t peer) const {
 void Merger::require_serving() const {
   if (ledger_.state() != Ledger::State::kSound) unavailable("a replica is mending its disk");
   if (is_retired_) unavailable("a replica is stopping");
+  if (!serving() && !epochs_.obstacle().empty()) unavailable("{}", epochs_.obstacle());
   if (!serving()) unavailable("a replica has started, and has not yet merged from a peer");
 }
 
@@ -118,7 +120,7 @@ Task<> Merger::follow(size_t replica) {
     const Future<bool> rest = source.resting.emplace(rpc_.executor());
     const uint64_t life = ledger_.life();
     bool has_answered = false;
-    if (ledger_.state() >= Ledger::State::kPatchy) {
+    if (ledger_.state() >= Ledger::State::kPatchy && !ledger_.is_bare()) {
       co_await succeeds(pull(replica, has_answered));
       if (life == ledger_.life()) note_pull(replica, has_answered);
     }
@@ -137,9 +139,6 @@ void Merger::note_pull(size_t replica, bool complete) {
 
   if (is_whole()) {
     debts_.clear();
-    const auto [first, second] = peers_.others();
-    const std::string& mark = sources_.at(first).whole_mark;
-    if (mark == sources_.at(second).whole_mark && ledger_.attest(mark)) ledger_.write_note();
     ledger_.on_merged();
     loss_alarm_.on_merged();
   }
@@ -223,7 +222,6 @@ Task<> Merger::pull(size_t replica, bool& is_complete) {
                  rpc_.executor().now() > detour->began + kDetourLife)) {
     detour.reset();
   }
-  const std::string mark = lineage_.latest_confirmed();
   while (true) {
     const Reply page = co_await ask_for_page(replica, detour ? detour->cursor : source.cursor);
     if (life != ledger_.life()) co_return;
@@ -242,7 +240,6 @@ Task<> Merger::pull(size_t replica, bool& is_complete) {
     *(detour ? detour->cursor : source.cursor).mutable_merged() = page.reached();
     if (page.more()) continue;
     if (page.standing().has_heard_nodes()) source.told_life = life;
-    if (!detour) source.whole_mark = mark;
     is_complete = true;
     co_return;
   }
@@ -281,10 +278,7 @@ Task<Reply> Merger::ask_for_page(size_t replica, const Cursor& cursor) {
   request.mutable_merge()->set_digest(bytes_of(ledger_.digest()));
   // If it became merged only now, what it had acknowledged before would come to count.
   request.mutable_merge()->set_is_retired(is_retired_ && is_merged(&Source::read_life));
-  request.mutable_merge()->set_mark(lineage_.latest_confirmed());
-  Reply page = co_await ask(replica, std::move(request));
-  co_await lineage_.judge(replica, page.mark());
-  co_return page;
+  co_return co_await ask(replica, std::move(request));
 }
 
 Task<> Merger::copy(size_t replica, std::vector<std::string> keys, const Standing& listed_in) {
@@ -319,10 +313,8 @@ Task<Reply> Merger::ask(size_t replica, Request request) {
 }
 
 Reply Merger::answer_merge(std::optional<size_t> asker, const Cursor& cursor) {
-  lineage_.require_judged(cursor.mark());
   if (asker && !cursor.is_retired()) ++sources_.at(*asker).pages_given;
   Reply page = ledger_.log_after(cursor);
-  page.set_mark(lineage_.latest_confirmed());
   announcements_.tell(page);
   const DebtsHeld& held = cursor.debts_held();
   const std::vector<Record> debts =

@@ -42,8 +42,8 @@
 
 #include "store/records/announcements.h"
 #include "store/records/debts.h"
+#include "store/records/epochs.h"
 #include "store/records/ledger.h"
-#include "store/records/lineage.h"
 #include "store/records/loss_alarm.h"
 #include "store/records/peers.h"
 #include "store/records/vetting.h"
@@ -57,12 +57,14 @@ class Merger {
 
   // `on_left_out` is called for a job's record, lease, outcome or tombstone that a peer has stored, and there
   // is no room for.
-  Merger(Rpc& rpc, const Peers& peers, Vetting& vetting, Ledger& ledger, LossAlarm& loss_alarm, Rule broken,
-         std::function<void(const Record&)> on_left_out);
+  Merger(Rpc& rpc, const Peers& peers, Vetting& vetting, Ledger& ledger, const Epochs& epochs,
+         LossAlarm& loss_alarm, Rule broken, std::function<void(const Record&)> on_left_out);
 
   [[nodiscard]] bool serving() const { return serving_life_ == ledger_.life(); }
   // With nothing left out, and every record checked: another replica's disk may be replaced.
-  [[nodiscard]] bool merged() const { return is_whole() && ledger_.is_checked() && has_heard_nodes(); }
+  [[nodiscard]] bool merged() const {
+    return is_whole() && epochs_.is_settled() && ledger_.is_checked() && has_heard_nodes();
+  }
   // Never merged while it has debts, but for bulky ones.
   Standing standing();
   // It is merged, and has no debts at all.
@@ -124,7 +126,6 @@ class Merger {
     uint64_t read_life = 0;
     uint64_t whole_life = 0;
     uint64_t told_life = 0;  // Likewise, reached the end of one who had heard the nodes.
-    std::string whole_mark;  // The latest that this replica held before a pull which left out nothing.
     Cursor cursor;
     uint64_t cursor_life = 0;  // This replica's.
     std::optional<Detour> detour;
@@ -147,7 +148,9 @@ class Merger {
 
   [[nodiscard]] bool is_merged(uint64_t Source::* life) const;
   [[nodiscard]] bool is_whole() const { return is_merged(&Source::whole_life); }
-  [[nodiscard]] bool has_read_both() const { return is_merged(&Source::read_life) && serving(); }
+  [[nodiscard]] bool has_read_both() const {
+    return is_merged(&Source::read_life) && serving() && epochs_.is_settled();
+  }
   [[nodiscard]] bool has_heard_nodes() const {
     return heard_life_ == ledger_.life() || is_merged(&Source::told_life);
   }
@@ -182,11 +185,11 @@ class Merger {
   const Peers& peers_;
   Vetting& vetting_;
   Ledger& ledger_;
+  const Epochs& epochs_;
   LossAlarm& loss_alarm_;
   const Rule broken_;
   const std::function<void(const Record&)> on_left_out_;
   Debts debts_{ledger_};
-  Lineage lineage_{peers_, vetting_, ledger_};
   Announcements announcements_{ledger_};
   std::array<Source, kReplicas> sources_;
   std::array<Shortcut, kReplicas> shortcuts_;

@@ -8,7 +8,7 @@
 namespace lazuli::store {
 namespace {
 
-constexpr size_t kMaxMendedBytes = 256;
+constexpr size_t kMaxMendedBytes = 1024;
 
 bool passes_checksum(std::string_view stored) {
   return stored.starts_with(Hash::of(stored.substr(sizeof(Hash))).view());
@@ -26,6 +26,22 @@ bool mend_one_bit(std::string& stored) {
     byte = found;
   }
   return false;
+}
+
+uint64_t epoch_of(const DiskNote& note) { return note.pedigree().epoch().id(); }
+
+// The term in it is only for a folder that loses its note, so a full disk may leave that behind.
+void keep_companion(Table& table, const Hash& cluster, const DiskNote& note) {
+  DiskNote companion;
+  *companion.mutable_pedigree()->mutable_epoch() = note.pedigree().epoch();
+  companion.mutable_pedigree()->set_term(note.pedigree().term());
+  const std::string stored = table.companion();
+  const std::string wanted = note_naming(cluster, companion);
+  try {
+    if (stored != wanted && table.is_in_place()) table.set_companion(wanted);
+  } catch (const Error&) {
+    if (epoch_of(read_note(stored).value_or(DiskNote())) != epoch_of(note)) throw;
+  }
 }
 
 }  // namespace
@@ -74,18 +90,40 @@ DiskNote note_on_opening(const std::string& stored, Opened opened, const DiskNot
   if (held.past() != DiskNote::REFILLING) note.set_past(found.past());
   note.set_birth(found.birth());
   note.set_era(found.era());
-  note.set_attested_mark(found.attested_mark());
-  note.set_is_vouched_for(found.is_vouched_for());
   if (found.has_usual()) *note.mutable_usual() = found.usual();
   note.set_usual_ms_ago(found.usual_ms_ago());
   *note.mutable_founders() = found.founders();
   return note;
 }
 
-void name_cluster(Table& table, const Hash& cluster, const DiskNote& note) {
+bool trace_pedigree(Table& table, Opened opened, const std::vector<std::string>& salvaged_notes,
+                    const Hash& cluster, DiskNote& note) {
+  DiskNote companion = read_note(table.companion()).value_or(DiskNote());
+  if (companion.cluster() != cluster.view()) companion.Clear();
+  std::optional<DiskNote> source = read_note(table.note());
+  if (!source && opened != Opened::kEmpty) {
+    source = companion;
+    for (const std::string& salvaged : salvaged_notes) {
+      const DiskNote found = read_note(salvaged).value_or(DiskNote());
+      const bool is_later = !source->has_pedigree() || found.pedigree().term() > source->pedigree().term();
+      if (is_later && !companion.has_pedigree()) source = found;
+    }
+  }
+  if (!source || !source->has_pedigree()) {
+    note.set_is_fresh(opened == Opened::kEmpty || (source && source->is_fresh()));
+    return false;
+  }
+  *note.mutable_pedigree() = source->pedigree();
+  note.set_backup(source->backup());
+  return note.backup() == 0 && epoch_of(note) == epoch_of(companion);
+}
+
+void name_cluster(Table& table, const Hash& cluster, const DiskNote& note, bool is_live) {
   const std::string stored = table.note();
   const std::string wanted = note_naming(cluster, note);
-  if (!names_cluster(stored, cluster) || stored != wanted) table.set_note(wanted);
+  if (names_cluster(stored, cluster) && stored == wanted) return;
+  if (is_live) keep_companion(table, cluster, note);
+  table.set_note(wanted);
 }
 
 }  // namespace lazuli::store

@@ -35,7 +35,7 @@ enum class Kind : char {  // Folder          Suffix            Rank            V
   kDecision = 'W',        // question                          ballot          the answer
   kUser = 'U',            // user's name                       2 serial + revoked   User
   kSerial = 'S',          // user's name                       the last given out
-  kMark = 'H',            // see Note [Histories]              1 once confirmed
+  kMark = 'H',            // Only release 0.5.0 wrote these, and nothing reads them.
   kEpoch = 'E',           // 0                                 a time: see Note [Clocks]
 };
 // clang-format on
@@ -62,11 +62,6 @@ inline Outcome::Kind outcome_kind(const Record& outcome) {
   return static_cast<Outcome::Kind>(outcome.rank() % kRanksInRound);
 }
 inline uint64_t round_of(const Record& outcome) { return outcome.rank() / kRanksInRound; }
-
-// Each is a mark's key, or empty for none.
-inline bool is_later_mark(const std::string& mark, const std::string& other) {
-  return !mark.empty() && (other.empty() || mark < other);
-}
 
 // How much of a disk is free: see kReserveBytes.
 enum class Room : uint8_t { kLast, kReserve, kPlenty };

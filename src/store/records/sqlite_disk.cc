@@ -110,6 +110,7 @@ void SqliteDisk::open_with_room() {
 
 void SqliteDisk::open_table() {
   room_.use_spares();
+  disown_copied_database(folder_);
   // A backup that has just been copied here is not on the disk yet, and a commit syncs only the log.
   for (const std::string_view suffix : kSuffixes) sync_path((folder_ / kFileName).string().append(suffix));
   sync_path(folder_);

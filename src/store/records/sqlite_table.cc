@@ -8,6 +8,8 @@
 #include <bit>
 
 #include "base/descriptor.h"
+#include "base/file.h"
+#include "store/records/folder.h"
 #include "store/records/note.h"
 #include "store/records/sqlite_files.h"
 
@@ -326,6 +328,15 @@ uint64_t SqliteTable::last_position() { return number("SELECT max(position) FROM
 std::string SqliteTable::note() {
   Query row = query("SELECT value FROM note ORDER BY id != 1");
   return row.next() ? row.bytes(0) : std::string();
+}
+
+std::string SqliteTable::companion() {
+  const std::filesystem::path file = companion_of(file_);
+  return is_there(file) ? read_file(file, kPageBytes) : std::string();
+}
+
+void SqliteTable::set_companion(std::string_view bytes) {
+  save_file(companion_of(file_), bytes, S_IRUSR | S_IWUSR);
 }
 
 void SqliteTable::put(const Record& record) {

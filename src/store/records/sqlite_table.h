@@ -27,11 +27,13 @@ class SqliteTable : public Table {
   std::vector<Record> log(uint64_t after, uint64_t through, size_t limit) override;
   uint64_t last_position() override;
   std::string note() override;
+  std::string companion() override;
   bool is_in_place() override;
   bool lags_in_shrinking() override;
   void put(const Record& record) override;
   void erase(std::string_view prefix) override;
   void set_note(std::string_view note) override;
+  void set_companion(std::string_view bytes) override;
 
   // Gives a database that cannot shrink the means to, if there is room to write it again.
   void make_shrinkable();

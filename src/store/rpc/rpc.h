@@ -28,11 +28,24 @@ StoreError error_of(const Reply& reply);
 // Whether the task ended without a StoreError. For work that will be tried again anyway.
 Task<bool> succeeds(Task<> task);
 
+// Stamps and screens the messages between replicas: see Note [Epochs].
+class Gate {
+ public:
+  virtual ~Gate() = default;
+
+  // Nothing for one that is no replica.
+  [[nodiscard]] virtual std::optional<Stamp> stamp_for(const net::Address& to) const = 0;
+  virtual bool lets_in(const net::Address& from, const Stamp& stamp) = 0;
+};
+
 class Rpc {
  public:
   // Calls are numbered from after `first_call`, which must differ between two that share a transport.
   Rpc(net::Transport& transport, Executor& executor, uint64_t first_call = 0)
       : transport_(transport), executor_(executor), last_call_(first_call) {}
+
+  // A request that the gate turns away is refused, and never returned. Such a reply counts as a failure.
+  void set_gate(Gate& gate) { gate_ = &gate; }
 
   // Sends at once. If the link breaks or the time runs out, the reply is a kUnknown failure. The time starts
   // again whenever a long message moves on that link, since the request or its reply may be it, or behind it.
@@ -54,13 +67,18 @@ class Rpc {
     net::Watch watch;
     Executor::TimerId timeout;
     Future<Reply> reply;
+    bool crosses_epochs = false;
   };
 
+  template <typename Body>
+  [[nodiscard]] std::string frame(const net::Peer& to, uint64_t call, const Body& body) const;
+  bool lets_in(const net::Peer& from, const Stamp& stamp);
   void time_out(uint64_t call, Duration timeout);
   void finish(uint64_t call, Reply reply);
 
   net::Transport& transport_;
   Executor& executor_;
+  Gate* gate_ = nullptr;
   uint64_t last_call_;
   std::map<uint64_t, Call> calls_;
 };

@@ -15,13 +15,8 @@ constexpr Duration kAskInterval = 20ms;
 }  // namespace
 
 Hearing::Hearing(Rpc& rpc, const Ledger& ledger, Merger& merger, const LossAlarm& loss_alarm,
-                 const Roster& roster, Marking& marking)
-    : rpc_(rpc),
-      ledger_(ledger),
-      merger_(merger),
-      loss_alarm_(loss_alarm),
-      roster_(roster),
-      marking_(marking) {
+                 const Roster& roster)
+    : rpc_(rpc), ledger_(ledger), merger_(merger), loss_alarm_(loss_alarm), roster_(roster) {
   rpc_.executor().spawn(hear_in_each_life());
 }
 
@@ -29,7 +24,6 @@ Task<> Hearing::hear_in_each_life() {
   while (true) {
     co_await merger_.await_hearing();
     const uint64_t life = ledger_.life();
-    marking_.begin();
     co_await hear(life);
     merger_.on_nodes_heard(life);
   }

@@ -9,15 +9,13 @@
 #pragma once
 
 #include "store/records/merger.h"
-#include "store/services/marking.h"
 #include "store/services/roster.h"
 
 namespace lazuli::store {
 
 class Hearing {
  public:
-  Hearing(Rpc& rpc, const Ledger& ledger, Merger& merger, const LossAlarm& loss_alarm, const Roster& roster,
-          Marking& marking);
+  Hearing(Rpc& rpc, const Ledger& ledger, Merger& merger, const LossAlarm& loss_alarm, const Roster& roster);
 
  private:
   Task<> hear_in_each_life();
@@ -28,7 +26,6 @@ class Hearing {
   Merger& merger_;
   const LossAlarm& loss_alarm_;
   const Roster& roster_;
-  Marking& marking_;
 };
 
 }  // namespace lazuli::store

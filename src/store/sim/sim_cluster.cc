@@ -63,6 +63,13 @@ void SimCluster::start(size_t replica) {
   compilers_.at(replica) = std::make_unique<SimCompiler>(network_, compile_);
   settings_.unix_offset = [this, replica] { return kAge + skews_.at(replica); };
   settings_.fresh_now = [this, replica] { return network_.now() - lost_.at(replica); };
+  settings_.on_set_aside = [this, replica, start = ++starts_.at(replica)] {
+    network_.at(network_.now(), [this, replica, start] {
+      if (!alive(replica) || starts_.at(replica) != start) return;
+      kill(replica);
+      this->start(replica);
+    });
+  };
   replicas_.at(replica) =
       &network_.emplace<Replica>(addresses().at(replica), settings_, disk(replica), *compilers_.at(replica));
 }

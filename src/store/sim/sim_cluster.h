@@ -54,6 +54,7 @@ class SimCluster {
   std::array<Replica*, kReplicas> replicas_{};
   std::array<Duration, kReplicas> skews_{};
   std::array<Duration, kReplicas> lost_{};
+  std::array<uint64_t, kReplicas> starts_{};
   uint32_t clients_ = 0;
 };
 

@@ -172,10 +172,13 @@ uint64_t SimDisk::free_bytes() {
   return room == Room::kNearlyFull ? kReserveBytes / 2 : 0;
 }
 
-void SimDisk::set_aside() { aside_.push_back(std::exchange(table_, {})); }
+void SimDisk::set_aside() {
+  aside_.push_back(std::exchange(table_, {}));
+  table_.set_companion(aside_.back().companion());
+}
 
 void SimDisk::abandon() {
-  table_ = {};
+  abandoned.push_back(std::exchange(table_, {}));
   aside_.clear();
 }
 

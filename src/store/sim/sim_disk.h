@@ -11,7 +11,7 @@
 
 namespace lazuli::store {
 
-// Cheap to copy: copies share their records.
+// A copy is a whole folder, and without its companion a bare file. Copies share their records.
 class MemoryTable : public Table {
  public:
   std::optional<Record> get(std::string_view key) override;
@@ -20,9 +20,11 @@ class MemoryTable : public Table {
   std::vector<Record> log(uint64_t after, uint64_t through, size_t limit) override;
   uint64_t last_position() override { return log_.empty() ? 0 : log_.rbegin()->first; }
   std::string note() override { return note_; }
+  std::string companion() override { return companion_; }
   void put(const Record& record) override;
   void erase(std::string_view prefix) override;
   void set_note(std::string_view note) override { note_ = note; }
+  void set_companion(std::string_view bytes) override { companion_ = bytes; }
 
   // Flips a bit of some record's value or checksum. Returns whether there was one.
   bool flip_bit(std::mt19937_64& random);
@@ -43,6 +45,7 @@ class MemoryTable : public Table {
   std::map<uint64_t, std::shared_ptr<const Record>> log_;
   std::map<std::string, uint64_t, std::less<>> positions_;
   std::string note_;
+  std::string companion_;
   uint64_t log_end_ = UINT64_MAX;
 };
 
@@ -70,6 +73,7 @@ class SimDisk : public Disk {
   // Copy it to take a backup, and assign to it to make the disk go back.
   MemoryTable& table() { return table_; }
 
+  std::vector<MemoryTable> abandoned;
   Room room = Room::kPlenty;
   uint64_t plenty_bytes = uint64_t{1} << 40;
   Duration max_sync_time = 1ms;

@@ -1,5 +1,5 @@
-// Backups of a history that a restore of all three replicas has abandoned: see Note [Histories].
-#include "simulation/known_bug.h"
+// Backups of a history that a restore of all three replicas has abandoned: see Note [Epochs] and Note
+// [Terms]. Each test runs on bare files and on whole folders.
 #include "unit/store/data_world.h"
 
 namespace lazuli::store {
@@ -8,11 +8,17 @@ namespace {
 using Backups = std::array<MemoryTable, kReplicas>;
 using Contents = std::vector<std::string>;
 
-class Histories : public testing::Test {
+enum class Copies : uint8_t { kBareFiles, kWholeFolders };
+
+class Histories : public testing::TestWithParam<Copies> {
  protected:
   Backups back_up() {
     world.network.run_for(1s);
-    return {world.store.disk(0).table(), world.store.disk(1).table(), world.store.disk(2).table()};
+    Backups backups = {world.store.disk(0).table(), world.store.disk(1).table(), world.store.disk(2).table()};
+    for (MemoryTable& backup : backups) {
+      if (GetParam() == Copies::kBareFiles) backup.set_companion({});
+    }
+    return backups;
   }
   void restore(const Backups& backups) {
     world.restart_all([&](size_t replica) { world.store.disk(replica).table() = backups.at(replica); });
@@ -88,7 +94,7 @@ class Histories : public testing::Test {
   Hash job;
 };
 
-TEST_F(Histories, ABackupOfAnAbandonedOneChangesNothing) {
+TEST_P(Histories, ABackupOfAnAbandonedOneChangesNothing) {
   const Backups tuesday = abandon();
   const Contents acknowledged = put_all("wednesday");
   Request accept;
@@ -103,7 +109,7 @@ TEST_F(Histories, ABackupOfAnAbandonedOneChangesNothing) {
   EXPECT_FALSE(world.store.replica(2).counters().results_may_be_lost);
 }
 
-TEST_F(Histories, NorDoesOneWithMoreRestartsThatFirstMeetsAReplicaWhichIsBehind) {
+TEST_P(Histories, NorDoesOneWithMoreRestartsThatFirstMeetsAReplicaWhichIsBehind) {
   const Backups tuesday = abandon(3);
   world.store.kill(1);
   const Contents acknowledged = put_all("wednesday");
@@ -116,17 +122,16 @@ TEST_F(Histories, NorDoesOneWithMoreRestartsThatFirstMeetsAReplicaWhichIsBehind)
   expect_whole(acknowledged);
 }
 
-TEST_F(Histories, NorDoesOneThatHasNoNote) {
+TEST_P(Histories, NorDoesOneThatHasNoNote) {
   Backups tuesday = abandon();
   const Contents acknowledged = put_all("wednesday");
-  tuesday[0].erase(prefix_of(Kind::kMark));
   tuesday[0].set_note({});
   put_back(0, tuesday[0]);
   expect_whole(acknowledged);
 }
 
 // A disk was full at the restore. The replica that is behind takes the backup's mark, cut off or restarted.
-TEST_F(Histories, OneThatHasNoMarkYetLosesNothingToABackupAndAReplicaWhichIsBehind) {
+TEST_P(Histories, OneThatHasNoMarkYetLosesNothingToABackupAndAReplicaWhichIsBehind) {
   world.put("first", "monday");
   const Backups monday = back_up();
   world.restart_all();
@@ -150,7 +155,7 @@ TEST_F(Histories, OneThatHasNoMarkYetLosesNothingToABackupAndAReplicaWhichIsBehi
   }
 }
 
-TEST_F(Histories, AReplicaThatWasReplacedSinceTheRestoreKeepsOneOutToo) {
+TEST_P(Histories, AReplicaThatWasReplacedSinceTheRestoreKeepsOneOutToo) {
   const Backups tuesday = abandon();
   const Contents acknowledged = put_all("wednesday");
   put_back(1, {});
@@ -160,21 +165,21 @@ TEST_F(Histories, AReplicaThatWasReplacedSinceTheRestoreKeepsOneOutToo) {
   expect_whole(acknowledged);
 }
 
-TEST_F(Histories, SoDoesOneThatHasWrittenNothingSince) {
+TEST_P(Histories, SoDoesOneThatHasWrittenNothingSince) {
   const Backups tuesday = abandon();
   const Contents acknowledged = put_all("wednesday");
   replace_and_put_back(500ms, tuesday[0]);  // Before the roster writes the note.
   EXPECT_EQ(listed(), acknowledged);
 }
 
-TEST_F(Histories, SoDoesOneThatStopsJustAsItHasMerged) {
+TEST_P(Histories, SoDoesOneThatStopsJustAsItHasMerged) {
   const Backups tuesday = abandon();
   const Contents acknowledged = put_all("wednesday");
   replace_and_put_back(0s, tuesday[0]);
-  KNOWN_BUG(EXPECT_EQ(listed(), acknowledged), "tuesday");
+  EXPECT_EQ(listed(), acknowledged);
 }
 
-TEST_F(Histories, ABackupThatWasMadeDuringARefillChangesNothing) {
+TEST_P(Histories, ABackupThatWasMadeDuringARefillChangesNothing) {
   world.put("first", "monday");
   const Backups monday = back_up();
   put_all("tuesday");
@@ -188,7 +193,7 @@ TEST_F(Histories, ABackupThatWasMadeDuringARefillChangesNothing) {
   EXPECT_EQ(listed(), acknowledged);
 }
 
-TEST_F(Histories, ABackupChangesNothingThoughADiskWasFullSinceTheRestore) {
+TEST_P(Histories, ABackupChangesNothingThoughADiskWasFullSinceTheRestore) {
   world.put("first", "monday");
   const Backups monday = back_up();
   put_all("tuesday");
@@ -197,19 +202,19 @@ TEST_F(Histories, ABackupChangesNothingThoughADiskWasFullSinceTheRestore) {
   restore(monday);
   const Contents acknowledged = put_all("wednesday");
   put_back(0, tuesday[0]);
-  KNOWN_BUG(EXPECT_EQ(listed(), acknowledged), "tuesday");
+  EXPECT_EQ(listed(), acknowledged);
 }
 
-TEST_F(Histories, TwoAbandonedBackupsAtOnceChangeNothing) {
+TEST_P(Histories, TwoAbandonedBackupsAtOnceChangeNothing) {
   const Backups tuesday = abandon();
   const Contents acknowledged = put_all("wednesday");
   world.restart_all([&](size_t replica) {
     if (replica != 2) world.store.disk(replica).table() = tuesday.at(replica);
   });
-  KNOWN_BUG(EXPECT_EQ(listed(), acknowledged), "tuesday");
+  EXPECT_EQ(listed(), acknowledged);
 }
 
-TEST_F(Histories, ABackupThatOnlyAddsJobsBringsTheirResultsBack) {
+TEST_P(Histories, ABackupThatOnlyAddsJobsBringsTheirResultsBack) {
   const Contents acknowledged = put_all("monday");
   const Backups monday = back_up();
   world.wait(job = world.submit({}));
@@ -219,7 +224,7 @@ TEST_F(Histories, ABackupThatOnlyAddsJobsBringsTheirResultsBack) {
   expect_whole(acknowledged);
 }
 
-TEST_F(Histories, AnAbandonedCancellationEndsNoJob) {
+TEST_P(Histories, AnAbandonedCancellationEndsNoJob) {
   world.put("first", "monday");
   job = world.submit({.run_ms = 600'000});
   const Backups monday = back_up();
@@ -231,10 +236,10 @@ TEST_F(Histories, AnAbandonedCancellationEndsNoJob) {
   world.network.run_for(5s);
   ASSERT_NE(world.status(job).state(), CANCELLED);
   put_back(0, tuesday[0]);
-  KNOWN_BUG(EXPECT_NE(world.status(job).state(), CANCELLED), "CANCELLED");
+  EXPECT_NE(world.status(job).state(), CANCELLED);
 }
 
-TEST_F(Histories, AllThreeCanGoBackToAnAbandonedOne) {
+TEST_P(Histories, AllThreeCanGoBackToAnAbandonedOne) {
   const Backups tuesday = abandon(1);
   put_all("wednesday");
   const Backups wednesday = back_up();
@@ -246,7 +251,7 @@ TEST_F(Histories, AllThreeCanGoBackToAnAbandonedOne) {
   EXPECT_EQ(listed(), restored);
 }
 
-TEST_F(Histories, BackupsFromBothSidesOfARestartRestoreInAnyOrder) {
+TEST_P(Histories, BackupsFromBothSidesOfARestartRestoreInAnyOrder) {
   const Contents acknowledged = put_all("monday");
   const Backups before = back_up();
   world.restart_all();
@@ -259,22 +264,27 @@ TEST_F(Histories, BackupsFromBothSidesOfARestartRestoreInAnyOrder) {
         if (replica != last) world.store.start(replica);
       }
       world.network.run_for(5s);
-      world.wait(job = world.submit({}));
+      const std::string exit = exit_of([&] { world.wait(job = world.submit({})); });
       world.store.start(last);
       world.network.run_for(5s);
+      // Two that are bare, or of different terms, wait for the third.
+      if (exit != "0") {
+        EXPECT_THAT(exit, testing::StartsWith("69"));
+        world.wait(job = world.submit({}));
+      }
       expect_whole(acknowledged);
     }
   }
 }
 
-TEST_F(Histories, ANewDiskThatHasNotCopiedTheMarkYetNeedsOnlyOnePeer) {
+TEST_P(Histories, ANewDiskThatHasNotCopiedTheMarkYetNeedsOnlyOnePeer) {
   world.put("first", "monday");
   world.network.run_for(1s);
   interrupt_refill({}, &Request::has_copy);
   EXPECT_EQ(world.finish(world.submit({})), Toy().output());
 }
 
-TEST_F(Histories, SoDoesABackupOfThisHistory) {
+TEST_P(Histories, SoDoesABackupOfThisHistory) {
   world.put("first", "monday");
   const Backups monday = back_up();
   world.restart_all();
@@ -284,14 +294,14 @@ TEST_F(Histories, SoDoesABackupOfThisHistory) {
   EXPECT_EQ(world.finish(world.submit({})), Toy().output());
 }
 
-TEST_F(Histories, SoDoesAFolderThatTookAWriteBeforeItMetAPeer) {
+TEST_P(Histories, SoDoesAFolderThatTookAWriteBeforeItMetAPeer) {
   world.put("first", "monday");
   world.network.run_for(1s);
   interrupt_refill({}, &Request::has_merge);
-  KNOWN_BUG(EXPECT_TRUE(world.store.replica(0).serving()), "serving");
+  EXPECT_TRUE(world.store.replica(0).serving());
 }
 
-TEST_F(Histories, NoCrashMakesASoundFolderSeemOld) {
+TEST_P(Histories, NoCrashMakesASoundFolderSeemOld) {
   world.put("first", "monday");
   for (size_t turn = 0; turn < 90; ++turn) {
     for (size_t replica = 0; replica < kReplicas; ++replica) world.store.kill(replica);
@@ -309,6 +319,11 @@ TEST_F(Histories, NoCrashMakesASoundFolderSeemOld) {
     ASSERT_TRUE(world.store.disk((victim + 1) % kReplicas).table().summary(lone.key())) << turn;
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Of, Histories, testing::Values(Copies::kBareFiles, Copies::kWholeFolders),
+                         [](const auto& each) {
+                           return each.param == Copies::kBareFiles ? "BareFiles" : "WholeFolders";
+                         });
 
 }  // namespace
 }  // namespace lazuli::store

@@ -330,19 +330,19 @@ TEST_F(SqliteDiskTest, AnEarlierFormatVersionRisesWithTheNoteOrNotAtAll) {
   for (const bool is_cut_short : {true, false}) {
     reopen();
     write([&](Table& table) {
-      name_cluster(table, Hash(), {});
+      name_cluster(table, Hash(), {}, false);
       if (is_cut_short) throw Error("cut short");
     });
     EXPECT_EQ(disk->synced().note().empty(), is_cut_short);
-    EXPECT_EQ(closed_file()[kLastByteOfUserVersion], is_cut_short ? 1 : 4);
+    EXPECT_EQ(closed_file()[kLastByteOfUserVersion], is_cut_short ? 1 : kStoreFormatVersion);
   }
 }
 
 TEST_F(SqliteDiskTest, AnotherFormatVersionIsRefusedAndKept) {
   std::string bytes = closed_file();
-  bytes[kLastByteOfUserVersion] = 5;
+  bytes[kLastByteOfUserVersion] = 6;
   replace_file(folder / "store.db", bytes);
-  EXPECT_THAT([&] { reopen(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("format version 5")));
+  EXPECT_THAT([&] { reopen(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("format version 6")));
   EXPECT_TRUE(closed_file() == bytes);
 }
 

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/bytes.h"
+#include "store/records/note.h"
 #include "unit/store/world.h"
 
 namespace lazuli::store {
@@ -67,6 +68,9 @@ inline Reply ask(World& world, const Request& request) {
 inline void plant(World& world, const Record& record) {
   Request request;
   *request.mutable_write()->add_records() = record;
+  const Pedigree pedigree = read_note(world.store.disk(0).table().note()).value().pedigree();
+  request.mutable_stamp()->set_epoch(pedigree.epoch().id());
+  request.mutable_stamp()->set_term(pedigree.term());
   const std::vector<net::Address>& replicas = world.store.addresses();
   for (const net::Address& replica : replicas) {
     world.network.transport(replicas[0])
