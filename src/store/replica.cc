@@ -274,7 +274,8 @@ Task<Reply> Replica::answer_member(const net::Peer& from, Request& request) {
       roster_.remove(from);
       break;
     case Request::kReport:
-      dispatcher_.on_report(from, request.report());
+      // Another history may have ended the job, and the dispatcher would stop its root.
+      if (!ledger_.is_bare() && !epochs_.is_outdated()) dispatcher_.on_report(from, request.report());
       break;
     case Request::kProbeRoot:
       co_return co_await dispatcher_.witness(request.probe_root());

@@ -121,3 +121,17 @@ def test_a_backup_of_an_abandoned_history_is_set_aside(replicas, tmp_path):
     for number in (1, 2):
         kept = replicas.data(0) / f"abandoned-{number}-store.db"
         assert sql(kept, "SELECT 1 FROM records WHERE key = ?", b"D" + bytes.fromhex(job))
+
+
+def test_backups_that_are_copied_over_the_databases_of_live_folders_are_a_restore(replicas, tmp_path):
+    kept = replicas.save("monday")
+    replicas.settle()
+    sql(replicas.file(0), "VACUUM INTO ?", str(tmp_path / "monday.db"))
+    replicas.stop(*ALL)
+    for number in ALL:
+        for suffix in ("-wal", "-shm"):
+            (replicas.data(number) / f"store.db{suffix}").unlink()
+        shutil.copy(tmp_path / "monday.db", replicas.file(number))
+    replicas.up(*ALL)
+    assert "results may be lost" in replicas.call("cluster", "nodes").stderr.decode()
+    assert replicas.ok("result", kept) == "monday\n"

@@ -33,7 +33,7 @@ def old_store(tmp_path, commit):
     return replicas, ada, facts
 
 
-@pytest.mark.parametrize("commit", ["cb4f119", "c0a3d64", "9238bc0", "80d3484f", "cd8af6dc", "50b750d0"])
+@pytest.mark.parametrize("commit", ["cb4f119", "c0a3d64", "9238bc0", "80d3484f", "cd8af6dc", "50b750d0", "919a7fb4"])
 def test_an_old_store_opens_whole(tmp_path, program, commit):
     replicas, ada, facts = old_store(tmp_path, commit)
     held = replicas.records(0)
@@ -42,6 +42,11 @@ def test_an_old_store_opens_whole(tmp_path, program, commit):
             replicas.replica(0)
             time.sleep(milliseconds / 1000)
             replicas.stop(0, how=signal.SIGKILL)
+        for milliseconds in range(10, 150, 15):
+            for number in ALL:
+                replicas.replica(number)
+            time.sleep(milliseconds / 1000)
+            replicas.stop(*ALL, how=signal.SIGKILL)
         replicas.up(*ALL)
         wait_for(lambda: all(sql(replicas.file(number), "PRAGMA user_version") == [(5,)] for number in ALL),
                  "a version that earlier releases refuse")
@@ -49,6 +54,7 @@ def test_an_old_store_opens_whole(tmp_path, program, commit):
         replicas.up(*ALL)
         assert replicas.settle() == held
         assert not any("error" in replicas.log(number) for number in ALL)
+        assert not list(tmp_path.glob("data?/abandoned*"))
         replicas.replace(1)
         replicas.node()
         if "running" in facts:
@@ -70,6 +76,9 @@ def test_an_old_store_opens_whole(tmp_path, program, commit):
             assert ada.ok("result", "--wait", "keeper") == "deleted\n"
             ada.ok("delete", "keeper")
             assert not any(key.startswith(b"C") and b"deleted" in value for key, _, _, value in replicas.settle())
+        if "newest" in facts:
+            newest = program('import Newest\nmain = print newest >> readFile "newest" >>= putStr\n')
+            assert ada.ok("run", "--data=newest", newest) == f"{facts['newest']}\n" * 2
         assert ada.ok("run", program("import Rate\nmain = print rate\n")) == "2\n"
         assert json.loads(replicas.ok("user", "list", "--json")) == [
             {"name": "ada", "revoked": False}, {"name": "bob", "revoked": True}]

@@ -296,9 +296,12 @@ void Epochs::settle(Pedigree& own) {
 void Epochs::judge(const Round& round) {
   const size_t self = peers_.self();
   const auto disagrees = [&](size_t peer) { return is_live(round.at(peer)) && !agree(round, self, peer); };
-  if (std::ranges::none_of(peers_.others(), disagrees)) return report({});
   const size_t judge = latest(round).value_or(self);
-  if (judge != self && round.at(peers_.third(judge)) && outdates(round, judge, self)) {
+  const bool is_outdated = judge != self && outdates(round, judge, self);
+  // One that has met both peers since its start knows better than a newcomer.
+  start_.is_outdated = is_outdated && !start_.is_settled;
+  if (std::ranges::none_of(peers_.others(), disagrees)) return report({});
+  if (is_outdated && round.at(peers_.third(judge))) {
     const size_t third = peers_.third(judge);
     const Meeting& own = round.at(self).value();
     const Meeting& later = round.at(judge).value();

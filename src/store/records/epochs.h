@@ -55,6 +55,8 @@ class Epochs : public Gate {
 
   // Whether this life has its term.
   [[nodiscard]] bool is_settled() const { return start_.life == ledger_.life() && start_.is_settled; }
+  // Whether a peer has shown that it is outdated, though it has not been set aside. It should not serve.
+  [[nodiscard]] bool is_outdated() const { return start_.life == ledger_.life() && start_.is_outdated; }
   // For people: why the folder takes no part, or nothing.
   [[nodiscard]] const std::string& obstacle() const { return obstacle_; }
   // Asks the peers now, if it has anything to ask, and not at the next turn.
@@ -75,6 +77,7 @@ class Epochs : public Gate {
     std::optional<Time> settles_by;
     uint64_t new_term = 0;  // The one that it has begun, if any.
     bool is_settled = false;
+    bool is_outdated = false;
   };
 
   [[nodiscard]] uint64_t stamped_epoch() const;

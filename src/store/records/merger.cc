@@ -92,7 +92,8 @@ std::optional<uint64_t> Merger::unix_ms_of(size_t peer) const {
 void Merger::require_serving() const {
   if (ledger_.state() != Ledger::State::kSound) unavailable("a replica is mending its disk");
   if (is_retired_) unavailable("a replica is stopping");
-  if (!serving() && !epochs_.obstacle().empty()) unavailable("{}", epochs_.obstacle());
+  if (epochs_.is_outdated() || (!serving() && !epochs_.obstacle().empty()))
+    unavailable("{}", epochs_.obstacle());
   if (!serving()) unavailable("a replica has started, and has not yet merged from a peer");
 }
 

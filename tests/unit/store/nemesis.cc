@@ -48,6 +48,7 @@ void Nemesis::lose_disk(size_t replica) {
   stop_replica(replica);
   const std::vector<MemoryTable>& backups = backups_.at(replica);
   table = how == 1 || backups.empty() ? MemoryTable() : backups[below(backups.size())];
+  if (how == 2) table.set_companion({});
   if (below(3) != 0) world_.store.start(replica);
 }
 
