@@ -170,7 +170,13 @@ void nodes(const ClusterOptions& options) {
   if (list.results_may_be_lost) tell("Warning: {}.\n", store::kLossMessage);
 }
 
-void accept_loss(const ClusterOptions& options) { store::Client(options.cluster.load()).accept_loss(); }
+void accept_loss(const ClusterOptions& options) {
+  store::Client client(options.cluster.load());
+  const std::vector<store::User> users = client.users();
+  if (!users.empty()) print_table(users_table(users));
+  client.accept_loss();
+  if (!users.empty()) tell("The valid users are admitted. Revoke any who should not be.\n");
+}
 
 Command<ClusterOptions> about_folder(CLI::App& group, const std::string& name, const std::string& summary,
                                      const std::string& examples, void (*action)(const ClusterOptions&)) {
@@ -217,7 +223,8 @@ void add_cluster_commands(CLI::App& app) {
   joined.parser.add_flag("--json", joined.options->json, "Print JSON");
   joined.options->cluster.add_to(joined.parser);
 
-  const Command<ClusterOptions> accepting(group, "accept-loss", "End the warning that results may be lost",
+  const Command<ClusterOptions> accepting(group, "accept-loss",
+                                          "List the users, and admit them again after a restore or a loss",
                                           "  lazuli cluster accept-loss --cluster /etc/lazuli", accept_loss);
   accepting.options->cluster.add_to(accepting.parser);
 }

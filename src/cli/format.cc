@@ -218,6 +218,12 @@ Table status_table(const store::JobStatus& status) {
   return rows;
 }
 
+Table users_table(const std::vector<store::User>& users) {
+  Table rows{{"USER", "CREDENTIAL"}};
+  for (const store::User& user : users) rows.push_back({user.name(), user.revoked() ? "revoked" : "valid"});
+  return rows;
+}
+
 Table nodes_table(const std::vector<store::NodeState>& nodes) {
   Table rows{{"NAME", "THREADS", "LOAD", "LIVE", "RESIDENT", "MEMORY"}};
   for (const store::NodeState& node : nodes) {

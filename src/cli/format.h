@@ -31,6 +31,7 @@ std::string json_text(const Json& value, int indent);
 Json status_json(const store::JobStatus& status);
 Table status_table(const store::JobStatus& status);
 Table nodes_table(const std::vector<store::NodeState>& nodes);
+Table users_table(const std::vector<store::User>& users);
 Table jobs_table(const std::vector<store::JobStatus>& jobs);
 std::string job_line(const store::JobStatus& status);
 // One line, for a job that is under way.

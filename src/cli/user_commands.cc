@@ -40,13 +40,10 @@ void add(const UserOptions& options) {
 void revoke(const UserOptions& options) { store::Client(options.cluster.load()).revoke_user(options.name); }
 
 void list(const UserOptions& options) {
-  Table rows{{"USER", "CREDENTIAL"}};
+  const std::vector<store::User> users = store::Client(options.cluster.load()).users();
   Json json = Json::array();
-  for (const store::User& user : store::Client(options.cluster.load()).users()) {
-    rows.push_back({user.name(), user.revoked() ? "revoked" : "valid"});
-    json.push_back({{"name", user.name()}, {"revoked", user.revoked()}});
-  }
-  options.json ? print_json(json) : print_table(rows);
+  for (const store::User& user : users) json.push_back({{"name", user.name()}, {"revoked", user.revoked()}});
+  options.json ? print_json(json) : print_table(users_table(users));
 }
 
 }  // namespace

@@ -74,7 +74,7 @@ void ChunkWriter::append(std::string_view bytes) {
 
 void ChunkWriter::send(std::string chunk) {
   manifest_.add_chunks(bytes_of(Hash::of(chunk)));
-  Request& request = queue_->unsent.emplace_back();
+  Request& request = queue_->unsent.emplace_back(blank_);
   PutChunk& put = stream_ == Stream::kInput ? *request.mutable_put_input() : *request.mutable_put_result();
   put.set_folder(manifest_.folder());
   put.set_data(std::move(chunk));

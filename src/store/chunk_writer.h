@@ -24,6 +24,8 @@ class ChunkWriter {
 
   // Before any append: goes on from what so_far() gave another writer, whose chunks were stored.
   void resume(Manifest manifest);
+  // Before any append: gives its requests that Request::root_epoch.
+  void stamp(uint64_t epoch) { blank_.set_root_epoch(epoch); }
   void append(std::string_view bytes);
   [[nodiscard]] uint64_t size_bytes() const { return manifest_.size_bytes(); }
   // Appending only while there is room bounds the queue.
@@ -50,6 +52,7 @@ class ChunkWriter {
 
   Executor& executor_;
   const Stream stream_;
+  Request blank_;
   Manifest manifest_;
   std::string partial_;
   std::shared_ptr<Queue> queue_;

@@ -70,6 +70,12 @@ class NodeLink::Impl {
     std::string obstacle;
     Lease earlier;  // What the runs before it have left.
     Source source = Source::kChosen;
+
+    [[nodiscard]] Request new_request() const {
+      Request request;
+      request.set_root_epoch(order.epoch());
+      return request;
+    }
   };
   enum class News : uint8_t { kRunning, kAbandoned, kCrowded };
   using RootPointer = std::shared_ptr<Root>;
@@ -144,15 +150,10 @@ void NodeLink::Impl::on_request(const Incoming& incoming) {
     answer_output(incoming);
   } else if (request.has_peek_trace()) {
     answer_trace(incoming);
-  } else if (request.has_keep()) {
-    witness_.keep(request.keep());
-    rpc_.reply(incoming, reply);
-  } else if (request.has_hearing()) {
-    reply.set_unoffered(witness_.on_hearing(incoming.from.address, request.hearing()));
-    rpc_.reply(incoming, reply);
   } else if (request.has_stop_root()) {
     const Hash job = Hash::from_bytes(request.stop_root().job());
     const RootPointer root = running(job);
+    if (root && request.root_epoch() != 0 && request.root_epoch() != root->order.epoch()) return;
     if (root && root->order.attempt() <= request.stop_root().attempt()) stop(job, request.stop_root());
   }
 }
@@ -214,6 +215,11 @@ void NodeLink::Impl::run(const net::Peer& replica, const RootOrder& order) {
   // Each report repeats the lease, and has the log anyway.
   Lease lease = earlier;
   lease.clear_log();
+  // In another epoch, the id may have named other code or data.
+  if (roots_.contains(job) && roots_.at(job)->order.epoch() != order.epoch()) {
+    if (running(job)) stop(job, {});
+    roots_.erase(job);
+  }
   if (const auto found = roots_.find(job); found != roots_.end()) {
     // The job has come back to a root that was wrongly suspected, which carries on.
     RootOrder& current = found->second->order;
@@ -233,6 +239,7 @@ void NodeLink::Impl::run(const net::Peer& replica, const RootOrder& order) {
                        [this, job] {
                          if (running(job)) listener_.on_result_room(job, executor_.now());
                        });
+  root->result->stamp(order.epoch());
   executor_.spawn(keep_reporting(job, root));
   listener_.run_root(order, executor_.now());
 }
@@ -313,7 +320,7 @@ Task<> NodeLink::Impl::keep_reporting(Hash job, std::weak_ptr<Root> weak_root) {
 
 void NodeLink::Impl::report(const Hash& job, Root& root, News news) {
   root.reported = executor_.now();
-  Request request;
+  Request request = root.new_request();
   Attempt& attempt = *request.mutable_report();
   attempt.set_job(bytes_of(job));
   attempt.set_attempt(root.order.attempt());
@@ -346,7 +353,7 @@ void NodeLink::Impl::conclude(const Hash& job, Outcome::Kind kind, std::string_v
 Task<> NodeLink::Impl::deliver(Hash job, RootPointer root, Outcome outcome) {
   const bool is_saved = outcome.kind() == Outcome::SAVED;
   const bool stored = co_await succeeds(store_outcome(job, *root, std::move(outcome)));
-  roots_.erase(job);
+  if (find(job) == root) roots_.erase(job);
   if (stored) {
     if (is_saved) root->result.reset();
     ended_[job] = root;
@@ -362,11 +369,12 @@ Task<> NodeLink::Impl::store_outcome(const Hash& job, Root& root, Outcome outcom
   if (root.result && outcome.kind() == Outcome::SAVED)
     *outcome.mutable_result() = co_await root.result->finish();
   *outcome.mutable_stats() = totals(root);
-  Request request;
+  Request request = root.new_request();
   request.mutable_save()->set_job(bytes_of(job));
   request.mutable_save()->set_attempt(root.order.attempt());
   *request.mutable_save()->mutable_outcome() = std::move(outcome);
-  witness_.on_acknowledged(job, co_await caller_.call(std::move(request), ReplicaCaller::kForever));
+  const Reply reply = co_await caller_.call(std::move(request), ReplicaCaller::kForever);
+  witness_.on_acknowledged(job, root.order.epoch(), reply);
 }
 
 Task<> NodeLink::Impl::find_gone_data(Request request, std::function<void(const std::vector<Hash>&)> done) {
@@ -405,7 +413,7 @@ Task<> NodeLink::Impl::leave_remains(Hash job, RootPointer root) {
 Task<> NodeLink::Impl::store_remains(const Hash& job, const Root& root, Attempt remains) {
   remains.set_job(bytes_of(job));
   remains.set_attempt(root.order.attempt());
-  Request request;
+  Request request = root.new_request();
   *request.mutable_put_remains() = std::move(remains);
   for (;;
        co_await executor_.sleep(kRemainsPause * static_cast<int>(1 + request.ByteSizeLong() / kChunkBytes))) {
@@ -478,7 +486,7 @@ Task<> NodeLink::Impl::commit_snapshot(Hash job, RootPointer root, SnapshotSlot 
     if (running(job) != root) co_return;
   }
   slot.set_rank(root->order.attempt() << 32 | slot.rank());
-  Request request;
+  Request request = root->new_request();
   request.mutable_snapshot()->set_job(bytes_of(job));
   *request.mutable_snapshot()->mutable_commit() = std::move(slot);
   co_await ask_about_snapshots(

@@ -47,7 +47,7 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
       dispatcher_(rpc_, peers_, ledger_, merger_, quorum_, roster_, code_),
       modules_(ledger_, merger_, quorum_, compiler),
       pushes_(ledger_, quorum_, {quorum_, executor_, random_}, code_, modules_, clock_),
-      users_(executor_, random_, ledger_, merger_, quorum_, dispatcher_, pushes_, data_, witnesses_),
+      users_(executor_, random_, ledger_, merger_, quorum_, dispatcher_, pushes_, data_),
       submissions_(rpc_, peers_, ledger_, merger_, quorum_, {quorum_, executor_, random_}, code_, dispatcher_,
                    modules_, shares_, data_, clock_),
       jobs_(executor_, ledger_, merger_, quorum_, dispatcher_, shares_, witnesses_) {}
@@ -261,7 +261,24 @@ Task<Reply> Replica::answer_about_data(const net::Identity& identity, const Data
   co_return co_await data_.answer(identity, request);
 }
 
+void Replica::require_own_epoch(const net::Peer& from, const Request& request) {
+  // Two fresh folders order roots before they have an epoch: see Note [Epochs].
+  if (request.root_epoch() == 0 || request.root_epoch() == ledger_.epoch().id()) return;
+  // It may be this replica that is astray, and a refusal makes a node drop its third copy.
+  merger_.require_serving();
+  if (!ledger_.is_live() || (request.has_witness() && !merger_.standing().merged())) throw_uncertain();
+  if (request.has_report()) {
+    Request stop;
+    stop.set_root_epoch(request.root_epoch());
+    stop.mutable_stop_root()->set_job(request.report().job());
+    stop.mutable_stop_root()->set_attempt(request.report().attempt());
+    rpc_.notify(from, stop);
+  }
+  refuse("the job began before the store was restored");
+}
+
 Task<Reply> Replica::answer_member(const net::Peer& from, Request& request) {
+  require_own_epoch(from, request);
   Reply reply;
   switch (request.body_case()) {
     case Request::kJoin:
@@ -321,6 +338,7 @@ Task<Reply> Replica::answer_member(const net::Peer& from, Request& request) {
 }
 
 Task<Reply> Replica::answer_backup(const BackUp& request) {
+  if (!ledger_.is_live()) throw_uncertain();
   Reply reply;
   if (request.has_copy()) {
     reply = merger_.answer_copy(request.copy());

@@ -7,7 +7,6 @@
 
 #include "store/records/kinship.h"
 #include "store/replica_counters.h"
-#include "store/services/hearing.h"
 #include "store/services/job_service.h"
 #include "store/services/snapshot_service.h"
 #include "store/services/submit_service.h"
@@ -55,6 +54,7 @@ class Replica : public net::Process {
   Task<Reply> answer_user(const net::Peer& from, const net::Identity& identity, Request& request);
   Task<Reply> commit(const net::Identity& identity, const Commit& request);
   Task<Reply> answer_about_data(const net::Identity& identity, const DataRequest& request);
+  void require_own_epoch(const net::Peer& from, const Request& request);
   Task<Reply> answer_member(const net::Peer& from, Request& request);
   Task<Reply> answer_backup(const BackUp& request);
   Task<Reply> answer_when_serving(Request& request);
@@ -76,8 +76,7 @@ class Replica : public net::Process {
   Quorum quorum_;
   DiskShares shares_;
   Roster roster_;
-  WitnessService witnesses_{rpc_, ledger_, quorum_, loss_alarm_, roster_};
-  Hearing hearing_{rpc_, ledger_, merger_, loss_alarm_, roster_};
+  WitnessService witnesses_{executor_, ledger_, quorum_, loss_alarm_};
   CodeService code_;
   Dispatcher dispatcher_;
   ModuleService modules_;

@@ -9,9 +9,10 @@
 namespace lazuli::store {
 
 inline constexpr std::string_view kLossMessage =
-    "results may be lost: two replicas lost their data at once, and whatever only they held is gone. Submit "
-    "missing jobs again, and repeat recent pushes, deletions and changes of users. Then end this warning "
-    "with `lazuli cluster accept-loss`";
+    "results may be lost: the store was restored, or two replicas lost their data at once. Users are "
+    "refused. "
+    "Check `lazuli user list`, and repeat recent revocations and deletions. Then admit the users again with "
+    "`lazuli cluster accept-loss`";
 
 inline constexpr std::string_view kUncertainMessage =
     "the store cannot be sure until a restarted replica has heard from both of its peers";

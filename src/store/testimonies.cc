@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "store/encoding.h"
+#include "store/records/record.h"
 
 namespace lazuli::store {
 namespace {
@@ -44,7 +45,7 @@ std::optional<Testimony> Testimonies::find(const Hash& subject) const {
   if (!file_bytes_.contains(subject)) return std::nullopt;
   try {
     auto testimony = decode<Testimony>(read_file(folder_ / subject.hex()));
-    if (testimony.subject() == subject.view() && !testimony.records().empty() &&
+    if (testimony.subject() == subject.view() && testimony.has_epoch() && !testimony.records().empty() &&
         std::ranges::all_of(testimony.records(), is_intact))
       return testimony;
   } catch (const Error& error) {
@@ -72,11 +73,11 @@ void Testimonies::put(Testimony testimony) {
   const Hash subject = Hash::from_bytes(testimony.subject());
   erase(subject);
   if (write(subject, testimony.SerializeAsString())) return;
-  Testimony small;
-  small.set_subject(testimony.subject());
-  for (Record& record : *testimony.mutable_records()) {
-    if (!is_bulky(kind_of(record.key()))) *small.add_records() = std::move(record);
-  }
+  auto& records = *testimony.mutable_records();
+  const auto bulky =
+      std::ranges::remove_if(records, [](const Record& each) { return is_bulky(kind_of(each.key())); });
+  records.erase(bulky.begin(), bulky.end());
+  Testimony small = testimony;  // A copy has none of their room.
   if (memory_bytes_ + small.ByteSizeLong() > kMaxMemoryBytes) return;
   memory_bytes_ += small.ByteSizeLong();
   in_memory_[subject] = std::move(small);

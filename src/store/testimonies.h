@@ -11,13 +11,8 @@
 
 #include "base/hash.h"
 #include "store/protocol.pb.h"
-#include "store/records/record.h"
 
 namespace lazuli::store {
-
-inline bool begins_with(const Testimony& testimony, Kind kind) {
-  return !testimony.records().empty() && testimony.records(0).key().starts_with(prefix_of(kind));
-}
 
 class Testimonies {
  public:

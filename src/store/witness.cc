@@ -5,20 +5,17 @@
 #include <algorithm>
 
 #include "store/encoding.h"
+#include "store/records/record.h"
 
 namespace lazuli::store {
 namespace {
 
 constexpr Duration kOfferInterval = 1s;
-constexpr Duration kAwaitedOfferInterval = 20ms;
 
 void name_submission(Testimony& testimony) {
   for (const Record& record : testimony.records()) {
-    const Kind kind = kind_of(record.key());
-    if ((kind != Kind::kJob && kind != Kind::kTombstone) ||
-        folder_of(record.key()).view() != testimony.subject())
-      continue;
-    if (JobRecord job; job.ParseFromString(record.value())) *testimony.mutable_witnesses() = job.witnesses();
+    if (JobRecord job; kind_of(record.key()) == Kind::kJob && job.ParseFromString(record.value()))
+      *testimony.mutable_witnesses() = job.witnesses();
   }
 }
 
@@ -29,48 +26,29 @@ Witness::Witness(Executor& executor, ReplicaCaller& caller, std::filesystem::pat
   make_due(kept_.subjects());
 }
 
-void Witness::on_acknowledged(const Hash& job, const Reply& reply) {
-  last_ = job;
-  keep(job, reply);
-}
-
-void Witness::keep(const Hash& subject, const Reply& reply) {
+void Witness::on_acknowledged(const Hash& job, uint64_t epoch, const Reply& reply) {
   Testimony copy;
-  copy.set_subject(bytes_of(subject));
+  copy.set_subject(bytes_of(job));
+  copy.set_epoch(epoch);
+  last_ = copy;
+  if (reply.records().empty() || !std::ranges::all_of(reply.records(), is_key, &Record::key)) return;
   *copy.mutable_records() = reply.records();
-  keep(std::move(copy));
-}
-
-void Witness::keep(Testimony testimony) {
-  if (testimony.records().empty() || !std::ranges::all_of(testimony.records(), is_key, &Record::key)) return;
-  const Hash subject = Hash::from_bytes(testimony.subject());
-  if (begins_with(kept_.find(subject).value_or(Testimony()), Kind::kTombstone)) return;
-  kept_.put(std::move(testimony));
-  make_due({subject});
+  name_submission(copy);
+  kept_.put(std::move(copy));
+  make_due({job});
 }
 
 void Witness::on_peer_lost(const net::Peer& peer) {
-  if (std::ranges::count(caller_.replicas(), peer.address) == 0) return;
-  make_due(std::exchange(settled_, {}));
-  if (!last_) return;
+  if (!last_ || std::ranges::count(caller_.replicas(), peer.address) == 0) return;
   if (to_ask_for_.size() > 1) to_ask_for_.pop_back();
   to_ask_for_.push_back(*last_);
   if (to_ask_for_.size() == 1) executor_.spawn(ask_for_outcomes());
 }
 
-size_t Witness::on_hearing(const net::Address& replica, uint64_t life) {
-  if (std::exchange(hearers_[replica], life) != life) {
-    ++hearings_;
-    awaited_ = kept_.subjects();
-    make_due(awaited_);
-    resting_.set(true);
-  }
-  return awaited_.size();
-}
-
 Task<Reply> Witness::testify(Testimony testimony) {
-  const Hash job = Hash::from_bytes(testimony.subject());
+  const std::string job = testimony.subject();
   Request request;
+  request.set_root_epoch(testimony.epoch());
   *request.mutable_witness() = std::move(testimony);
   Reply reply;
   try {
@@ -81,65 +59,46 @@ Task<Reply> Witness::testify(Testimony testimony) {
     reply.set_more(error.worth_retrying());
   }
   // Each loss is told once.
-  if (reply.results_may_be_lost() && last_ == job) last_.reset();
+  if (reply.results_may_be_lost() && last_ && last_->subject() == job) last_.reset();
   co_return reply;
 }
 
 Task<> Witness::ask_for_outcomes() {
   for (; !to_ask_for_.empty(); to_ask_for_.pop_front()) {
-    Testimony testimony;
-    testimony.set_subject(bytes_of(to_ask_for_.front()));
-    while ((co_await testify(testimony)).more()) co_await executor_.sleep(kOfferInterval / 4);
+    while ((co_await testify(to_ask_for_.front())).more()) co_await executor_.sleep(kOfferInterval / 4);
   }
 }
 
-void Witness::make_due(std::set<Hash> subjects) {
-  due_.merge(subjects);
+void Witness::make_due(std::set<Hash> jobs) {
+  due_.merge(jobs);
   if (!due_.empty() && !std::exchange(is_offering_, true))
     executor_.after({}, [this] { executor_.spawn(offer_due()); });
 }
 
 // It goes on at once only while that gets somewhere.
 Task<> Witness::offer_due() {
-  for (Hash subject; !due_.empty() || !awaited_.empty();) {
-    const std::set<Hash>& subjects = awaited_.empty() ? due_ : awaited_;
-    const auto next = subjects.upper_bound(subject);
-    subject = next == subjects.end() ? *subjects.begin() : *next;
-    due_.erase(subject);
-    if (co_await offer(subject)) continue;
-    resting_ = Future<bool>(executor_);
-    resting_.set_after(awaited_.empty() ? kOfferInterval : kAwaitedOfferInterval, true);
-    co_await resting_;
+  for (Hash job; !due_.empty();) {
+    const auto next = due_.upper_bound(job);
+    job = next == due_.end() ? *due_.begin() : *next;
+    due_.erase(job);
+    if (!co_await offer(job)) co_await executor_.sleep(kOfferInterval);
   }
   is_offering_ = false;
 }
 
-Task<bool> Witness::offer(Hash subject) {
-  const uint64_t hearings = hearings_;
-  Testimony brief = kept_.find(subject).value_or(Testimony());
-  name_submission(brief);
-  const bool is_lasting = begins_with(brief, Kind::kUser);
-  for (Record& record : *brief.mutable_records()) {
-    if (!is_lasting) std::string().swap(*record.mutable_value());
-  }
+Task<bool> Witness::offer(Hash job) {
+  Testimony brief = kept_.find(job).value_or(Testimony());
+  for (Record& record : *brief.mutable_records()) std::string().swap(*record.mutable_value());
   Reply reply;
   if (!brief.records().empty()) reply = co_await testify(std::move(brief));
   bool has_given = false;
   if (!reply.wanted().empty()) {
-    // A tombstone may have taken its place meanwhile.
-    if (std::optional<Testimony> whole = kept_.find(subject)) {
-      name_submission(*whole);
-      reply = co_await testify(std::move(*whole));
-    }
+    if (std::optional<Testimony> whole = kept_.find(job)) reply = co_await testify(std::move(*whole));
     has_given = !failed(reply) && reply.wanted().empty();
   }
-  keep(subject, reply);
-  if (reply.more()) due_.insert(subject);
-  if (is_lasting) settled_.insert(subject);
-  if (!is_lasting && !due_.contains(subject)) kept_.erase(subject);
-  const bool is_heard = !reply.more() || (!failed(reply) && reply.wanted().empty());
-  const bool was_awaited = is_heard && hearings == hearings_ && awaited_.erase(subject) > 0;
-  co_return was_awaited || has_given || !reply.more();
+  if (reply.more()) due_.insert(job);
+  if (!due_.contains(job)) kept_.erase(job);
+  co_return has_given || !reply.more();
 }
 
 }  // namespace lazuli::store

@@ -102,3 +102,35 @@ def test_a_restore_of_a_bad_file_changes_nothing(replicas, tmp_path):
                                                "--cluster", tmp_path / "other")
     assert files_in(replicas.data(0)) == before
     Lazuli().ok("restore", good, "--data", tmp_path / "new")
+
+
+def test_after_a_restore_users_wait_until_the_operator_has_seen_them_listed(replicas, tmp_path):
+    for name in ("ada", "bob"):
+        replicas.ok("user", "add", name, "--output", tmp_path / f"{name}.toml")
+    ada, bob = (Lazuli(LAZULI_CLUSTER=tmp_path / f"{name}.toml") for name in ("ada", "bob"))
+    replicas.ok("backup", tmp_path / "backup.db")
+    replicas.ok("user", "revoke", "ada")
+    restore(replicas, tmp_path / "backup.db")
+    for user in (ada, bob):
+        assert "accept-loss" in user.fails(69, "jobs")
+    replicas.ok("user", "revoke", "ada")
+    assert replicas.ok("cluster", "accept-loss").split() == ["USER", "CREDENTIAL", "ada", "revoked", "bob", "valid"]
+    assert "has been revoked" in ada.fails(69, "jobs")
+    bob.ok("jobs")
+
+
+def test_a_pin_from_before_a_restore_names_nothing_else_after_it(replicas, program, tmp_path):
+    def push(value):
+        return replicas.ok("push", program(f"module Helper where\nvalue = {value}\n", "lib/Helper.hs")).strip()
+
+    main = program("import Helper\nmain = print value\n")
+    push(1)
+    replicas.ok("backup", tmp_path / "backup.db")
+    undone = []
+    for value in (2, 3, 4):
+        pin = push(value)
+        assert replicas.ok("run", "-q", "--pin", pin, main) == f"{value}\n"
+        for earlier in undone:
+            assert "Helper" in replicas.fails(1, "run", "-q", "--pin", earlier, main)
+        undone.append(pin)
+        restore(replicas, tmp_path / "backup.db")

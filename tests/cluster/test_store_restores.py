@@ -4,7 +4,7 @@ import shutil
 import signal
 
 import pytest
-from harness import Lazuli, wait_for
+from harness import wait_for
 from replica_set import replica_set, sql
 
 ALL = (0, 1, 2)
@@ -33,16 +33,14 @@ def test_a_result_that_the_backups_lack_a_part_of_is_made_again(replicas, progra
     assert "lost a part of its result" in replicas.ok("log", job)
 
 
-def test_results_and_deletions_outlive_two_disks_and_a_kill_of_their_node(replicas, program):
-    old = replicas.save("old")
+def test_results_outlive_two_disks_and_a_kill_of_their_node(replicas, program):
+    replicas.save("old")
     replicas.settle()
     replicas.stop(2)
     jobs = {count: replicas.submit("--time-limit=60", program(LINES), "--", count) for count in (1, 10**5, 10**6)}
     for job in jobs.values():
         replicas.ok("result", "--wait", job)
         wait_for(lambda: list(replicas.folder.glob(f"node/witness/*/{job}")), "the third copy")
-    new = replicas.save("new")
-    replicas.ok("delete", old, new)
     replicas.stop(0, 1, "node", how=signal.SIGKILL)
     for number in (0, 1):
         shutil.rmtree(replicas.data(number))
@@ -51,8 +49,6 @@ def test_results_and_deletions_outlive_two_disks_and_a_kill_of_their_node(replic
     wait_for(lambda: not list(replicas.folder.glob("node/witness/*/*")), "the node to give all back")
     for count, job in jobs.items():
         assert replicas.ok("result", "--wait", job) == lines(count)
-    for job in (old, new):
-        assert "has been deleted" in replicas.fails(1, "result", job)
 
 
 def test_a_node_gives_nothing_to_another_cluster(replicas, tmp_path):
@@ -64,24 +60,6 @@ def test_a_node_gives_nothing_to_another_cluster(replicas, tmp_path):
     with replica_set(tmp_path / "other") as other:
         own = other.save("own")
         assert other.ok("jobs", "--ids").split() == [own]
-
-
-def test_a_restore_does_not_undo_a_revocation(replicas, tmp_path):
-    replicas.ok("user", "add", "ada", "--output", tmp_path / "ada.toml")
-    replicas.settle()
-    sql(replicas.file(0), "VACUUM INTO ?", str(tmp_path / "backup.db"))
-    replicas.save("so the node has joined")
-    replicas.ok("user", "revoke", "ada")
-    wait_for(lambda: list(tmp_path.glob("node/witness/*/" + "?" * 64)), "the node to keep it")
-    replicas.stop(*ALL, "node")
-    for number in ALL:
-        shutil.rmtree(replicas.data(number))
-        replicas.data(number).mkdir()
-        shutil.copy(tmp_path / "backup.db", replicas.file(number))
-    replicas.node()
-    replicas.up(*ALL)
-    ada = Lazuli(LAZULI_CLUSTER=tmp_path / "ada.toml")
-    wait_for(lambda: b"has been revoked" in ada.call("jobs").stderr, "the revocation to be back")
 
 
 def test_a_backup_of_an_abandoned_history_is_set_aside(replicas, tmp_path):

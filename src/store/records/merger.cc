@@ -51,9 +51,8 @@ bool Merger::is_merged(uint64_t Source::* life) const {
 Standing Merger::standing_but_for(const std::vector<Record>& debts) const {
   Standing standing;
   standing.set_life(ledger_.life());
-  standing.set_has_heard_nodes(has_heard_nodes());
-  standing.set_awaits_nodes(awaits_nodes());
-  standing.set_merged((has_read_both() && has_heard_nodes()) || broken_ == Rule::kDenyOnlyWhenMerged);
+  standing.set_loss_alarm(ledger_.note().loss_alarm());
+  standing.set_merged(has_read_both() || broken_ == Rule::kDenyOnlyWhenMerged);
   standing.mutable_debts()->Assign(debts.begin(), debts.end());
   return standing;
 }
@@ -95,18 +94,6 @@ void Merger::require_serving() const {
   if (epochs_.is_outdated() || (!serving() && !epochs_.obstacle().empty()))
     unavailable("{}", epochs_.obstacle());
   if (!serving()) unavailable("a replica has started, and has not yet merged from a peer");
-}
-
-Task<> Merger::await_hearing() {
-  while (!awaits_nodes()) {
-    hearing_due_ = Future<bool>(rpc_.executor());
-    co_await hearing_due_;
-  }
-}
-
-void Merger::on_nodes_heard(uint64_t life) {
-  heard_life_ = life;
-  hurry();
 }
 
 void Merger::hurry() {
@@ -152,7 +139,6 @@ void Merger::note_pull(size_t replica, bool complete) {
     serving_life_ = life;
     spdlog::info("serving");
   }
-  if (awaits_nodes()) hearing_due_.set(true);
   if (merged() && !ledger_.is_noting_merge() && std::exchange(announced_life_, life) != life)
     spdlog::info("merged from both peers");
 }
@@ -240,7 +226,6 @@ Task<> Merger::pull(size_t replica, bool& is_complete) {
     if (life != ledger_.life()) co_return;
     *(detour ? detour->cursor : source.cursor).mutable_merged() = page.reached();
     if (page.more()) continue;
-    if (page.standing().has_heard_nodes()) source.told_life = life;
     is_complete = true;
     co_return;
   }

@@ -7,7 +7,7 @@
 // In each life (see Note [Lives] in ledger.h) a replica passes through these states:
 //
 //              merged from every peer that                merged from
-//              can be reached, at least one               both peers, and heard the nodes
+//              can be reached, at least one               both peers
 //     starting ----------------------------> serving -----------------> merged
 //
 //     starting: answers merges, and stores writes without acknowledging them
@@ -62,9 +62,7 @@ class Merger {
 
   [[nodiscard]] bool serving() const { return serving_life_ == ledger_.life(); }
   // With nothing left out, and every record checked: another replica's disk may be replaced.
-  [[nodiscard]] bool merged() const {
-    return is_whole() && epochs_.is_settled() && ledger_.is_checked() && has_heard_nodes();
-  }
+  [[nodiscard]] bool merged() const { return is_whole() && epochs_.is_settled() && ledger_.is_checked(); }
   // Never merged while it has debts, but for bulky ones.
   Standing standing();
   // It is merged, and has no debts at all.
@@ -88,10 +86,6 @@ class Merger {
   Task<bool> catch_up_with_both();
   // Merges from the peers now, and not at the next turn.
   void hurry();
-
-  // These two are for Note [Hearing the nodes]. The first returns once this life waits for nothing else.
-  Task<> await_hearing();
-  void on_nodes_heard(uint64_t life);
 
   // These two are the sides of Note [Handing over]. The second throws StoreError.
   Task<> hand_over();
@@ -125,7 +119,6 @@ class Merger {
     uint64_t tried_life = 0;
     uint64_t read_life = 0;
     uint64_t whole_life = 0;
-    uint64_t told_life = 0;  // Likewise, reached the end of one who had heard the nodes.
     Cursor cursor;
     uint64_t cursor_life = 0;  // This replica's.
     std::optional<Detour> detour;
@@ -151,10 +144,6 @@ class Merger {
   [[nodiscard]] bool has_read_both() const {
     return is_merged(&Source::read_life) && serving() && epochs_.is_settled();
   }
-  [[nodiscard]] bool has_heard_nodes() const {
-    return heard_life_ == ledger_.life() || is_merged(&Source::told_life);
-  }
-  [[nodiscard]] bool awaits_nodes() const { return has_read_both() && !has_heard_nodes(); }
   Standing standing_but_for(const std::vector<Record>& debts) const;
   bool frees_room(const std::string& key);
   Task<bool> copy_what_fits(size_t replica, const Reply& page, Room room);
@@ -195,8 +184,6 @@ class Merger {
   std::array<Shortcut, kReplicas> shortcuts_;
   uint64_t serving_life_ = 0;
   uint64_t announced_life_ = 0;
-  uint64_t heard_life_ = 0;
-  Future<bool> hearing_due_{rpc_.executor()};
   uint64_t copied_records_ = 0;
   bool is_retired_ = false;
 };

@@ -51,6 +51,10 @@ View View::without(size_t answer) const {
 
 bool View::has_full_disk() const { return std::ranges::any_of(answers, &Standing::nearly_full); }
 
+uint64_t View::loss_alarm() const {
+  return std::ranges::max(answers, {}, &Standing::loss_alarm).loss_alarm();
+}
+
 bool View::certain(const google::protobuf::RepeatedField<uint64_t>& witnesses) const {
   const auto is_seen = [this](const Record& debt) {
     const auto found = records.find(debt.key());
@@ -108,9 +112,9 @@ struct Quorum::Write {
     Leg& leg = legs.at(replica);
     leg.confirmed_round = std::max(leg.confirmed_round, asked_round);
     leg.is_heir = standing.is_heir();
-    leg.counts =
-        standing.merged() || standing.awaits_nodes() ||
-        std::ranges::all_of(removals, [&](const auto& witnesses) { return witnesses.contains(leg.life); });
+    leg.counts = standing.merged() || std::ranges::all_of(removals, [&](const auto& witnesses) {
+                   return witnesses.contains(leg.life);
+                 });
     check();
   }
 

@@ -32,6 +32,8 @@ struct View {
   // What the read would have seen if that answer had been too late. It keeps the hints.
   [[nodiscard]] View without(size_t answer) const;
   [[nodiscard]] bool has_full_disk() const;
+  // As in DiskNote: the highest among the answers.
+  [[nodiscard]] uint64_t loss_alarm() const;
 
   [[nodiscard]] const Record* find(Kind kind, const Hash& folder) const;
   template <typename Message>

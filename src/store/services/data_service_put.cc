@@ -2,6 +2,7 @@
 #include "store/services/data_service.h"
 #include "store/services/mending.h"
 #include "store/services/user_records.h"
+#include "store/services/version_floor.h"
 
 namespace lazuli::store {
 namespace {
@@ -79,6 +80,7 @@ Task<Reply> DataService::put(const net::Identity& identity, std::string user, Da
 Task<uint64_t> DataService::number(Reservation wanted) {
   DataVersion& data = *wanted.mutable_data();
   const std::vector<Entry> found = co_await entries(data.name());
+  const uint64_t floor = co_await version_floor(ledger_, quorum_);
   std::optional<DataVersion> highest;
   if (!found.empty() && !found.back().is_deleted() &&
       !ledger_.has(Kind::kTombstone, Hash::from_bytes(found.back().data.folder())))
@@ -89,6 +91,8 @@ Task<uint64_t> DataService::number(Reservation wanted) {
       if (taken->folder() == data.folder()) co_return data.version();
       if (co_await uploads_.may_become(*taken)) highest = taken;
       data.set_version(data.version() + 1);
+    } else if (data.version() <= floor) {
+      data.set_version(floor + 1);
     } else if (highest && is_equal(*highest, data)) {
       const DataVersion equal = std::exchange(highest, std::nullopt).value();
       if (!co_await is_deletion_announced(quorum_, Hash::from_bytes(equal.folder()), {}))

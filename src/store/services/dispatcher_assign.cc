@@ -329,6 +329,7 @@ RootOrder Dispatcher::order_for(const Job& job, const Lease& lease, const Bundle
   RootOrder order;
   order.set_job(bytes_of(job.id));
   order.set_attempt(lease.attempt());
+  order.set_epoch(ledger_.epoch().id());
   order.set_user(job.record.user());
   *order.mutable_arguments() = job.record.arguments();
   *order.mutable_limits() = job.record.limits();

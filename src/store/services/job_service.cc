@@ -429,7 +429,7 @@ Task<std::optional<JobRecord>> JobService::remove(const net::Identity& identity,
   JobView seen = co_await read_for(identity, id);
   if (const auto remains = seen.view.get<JobRecord>(Kind::kTombstone, id)) {
     co_await quorum_.write_back(seen.view);
-    co_await finish_removal(*seen.view.find(Kind::kTombstone, id), seen);
+    co_await finish_removal(*remains);
     if (request.is_retry() && !remains->user().empty()) co_return JobRecord();
     deleted_job(id);
   }
@@ -450,21 +450,14 @@ Task<std::optional<JobRecord>> JobService::remove(const net::Identity& identity,
   remains.set_cpu_seconds(cpu_seconds_of_all_runs(seen.outcome->stats()));
   if (const std::optional<Hash> upload = upload_of(*seen.job))
     remains.mutable_input()->set_folder(bytes_of(*upload));
-  const Record grave = make_record(key_of(Kind::kTombstone, id), 0, remains.SerializeAsString());
-  co_await quorum_.write(grave);
-  co_await finish_removal(grave, seen);
+  co_await quorum_.write(make_record(key_of(Kind::kTombstone, id), 0, remains.SerializeAsString()));
+  co_await finish_removal(remains);
   co_return seen.job;
 }
 
 // Only once the job's tombstone is at a majority: of two records in one write, either may be stored alone.
-Task<> JobService::finish_removal(Record grave, const JobView& seen) {
-  const auto remains = decode<JobRecord>(grave.value());
-  std::vector<Record> tombstones{std::move(grave)};
-  if (remains.has_input()) {
-    tombstones.push_back(tombstone(Hash::from_bytes(remains.input().folder())));
-    co_await quorum_.write(tombstones.back());
-  }
-  co_await witnesses_.tell_deletion(std::move(tombstones), seen);
+Task<> JobService::finish_removal(JobRecord remains) {
+  if (remains.has_input()) co_await quorum_.write(tombstone(Hash::from_bytes(remains.input().folder())));
 }
 
 }  // namespace lazuli::store

@@ -66,7 +66,7 @@ class JobService {
   Task<Reply> unsaved_output(const JobView& seen, const GetOutput& request);
   Task<> share_outcomes(Reply& page, std::vector<Record> unshared);
   Task<> drop_uncertain(Reply& page);
-  Task<> finish_removal(Record grave, const JobView& seen);
+  Task<> finish_removal(JobRecord remains);
   Task<JobRecord> fetch_job(const net::Identity& identity, Hash id);
   Task<std::optional<std::string>> find_chunk(const Manifest& manifest, uint64_t index);
   Task<Reply> chunk_of(const Manifest& manifest, uint64_t index);

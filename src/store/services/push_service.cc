@@ -7,6 +7,7 @@
 #include "store/services/build_depends.h"
 #include "store/services/user_records.h"
 #include "store/services/version_bounds.h"
+#include "store/services/version_floor.h"
 
 namespace lazuli::store {
 namespace {
@@ -171,12 +172,13 @@ Task<View> PushService::read_number(const std::string& name, uint64_t number) {
 
 Task<Reply> PushService::reserve(const std::vector<ModuleRecord>& modules) {
   co_await modules_.catch_up();
+  const uint64_t floor = co_await version_floor(ledger_, quorum_);
   std::vector<uint64_t> lowest;
   std::vector<ModuleRecord> unchanged;
   for (const ModuleRecord& module : modules) {
     const std::string& name = module.version().module();
     const ModuleRecord newest = modules_.records().newest(name).value_or(ModuleRecord());
-    lowest.push_back(newest.version().version() + 1);
+    lowest.push_back(std::max(newest.version().version(), floor) + 1);
     // Pushing the newest version again makes no new one, unless an earlier push may yet land above it, or a
     // hidden module may have taken its place.
     if (content_of(newest) == content_of(module) &&
@@ -262,6 +264,8 @@ Task<Reply> PushService::publish(const net::Identity& identity, const std::vecto
       refuse("version {} of {} has not been reserved", version.version(), version.module());
   }
   const ModuleRecord& last = modules.back();
+  // It was reserved before a restore or a loss, so the client asks for another number.
+  if (last.version().version() <= co_await version_floor(ledger_, quorum_)) co_return Reply();
   if (!identity.is_member()) {
     co_await quorum_.write(make_record(announcement_key(last), 0, last.SerializeAsString()));
     co_await require_admitted(quorum_, identity);

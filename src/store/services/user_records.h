@@ -18,7 +18,8 @@ Task<UserView> read_user(Quorum& quorum, std::string name);
 
 // Refuses a credential that the record has replaced or revoked.
 void check_serial(const net::Identity& identity, const User& user);
-// Refuses all but the cluster key and the user's one good credential.
+// Refuses all but the cluster key and the user's one good credential. While the loss alarm is raised it
+// refuses that too, since its revocation may be among what was lost.
 Task<> require_admitted(Quorum& quorum, const net::Identity& identity);
 
 // Whether a revocation has come since the job's submission, or holds still.

@@ -9,7 +9,6 @@ namespace {
 
 // These keep apart the serials of commands that race, or that a restored store has forgotten.
 constexpr int kRandomSerialBits = 24;
-constexpr std::ptrdiff_t kEndedSerials = 64;
 
 void check_name(const std::string& name) {
   if (!net::is_valid_user_name(name)) refuse("a user's name has 1 to 64 letters, digits, '.', '_' and '-'");
@@ -74,13 +73,7 @@ Task<Reply> UserService::set_user(const SetUser& request, bool revoked) {
   user.set_serial(request.serial());
   user.set_revoked(revoked);
   if (!revoked) user.set_last_revocation(known.revoked() ? known.serial() : known.last_revocation());
-  // A retry makes the same record.
-  std::vector<uint64_t> ended(known.ended_serials().begin(), known.ended_serials().end());
-  ended.push_back(known.serial());
-  std::erase_if(ended, [&](uint64_t serial) { return serial == 0 || serial >= user.serial(); });
-  user.mutable_ended_serials()->Assign(ended.end() - std::min(std::ssize(ended), kEndedSerials), ended.end());
   co_await quorum_.write(user_record(user));
-  if (!ended.empty()) co_await witnesses_.tell_change(user);
   co_await pushes_.end_pushes(name);
   if (revoked) co_await dispatcher_.cancel_jobs(user);
   if (!known.name().empty()) co_await data_.end_puts(user);

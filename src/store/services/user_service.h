@@ -18,7 +18,6 @@
 #include "store/services/data_service.h"
 #include "store/services/dispatcher.h"
 #include "store/services/push_service.h"
-#include "store/services/witness_service.h"
 
 namespace lazuli::store {
 
@@ -28,7 +27,7 @@ std::string acting_user(const net::Identity& identity, const std::string& named)
 class UserService {
  public:
   UserService(Executor& executor, std::mt19937_64& random, Ledger& ledger, Merger& merger, Quorum& quorum,
-              Dispatcher& dispatcher, PushService& pushes, DataService& data, WitnessService& witnesses)
+              Dispatcher& dispatcher, PushService& pushes, DataService& data)
       : executor_(executor),
         random_(random),
         ledger_(ledger),
@@ -36,8 +35,7 @@ class UserService {
         quorum_(quorum),
         dispatcher_(dispatcher),
         pushes_(pushes),
-        data_(data),
-        witnesses_(witnesses) {}
+        data_(data) {}
 
   // Refuses a credential that this replica knows to be revoked. That is quick, and grants nothing.
   void screen(const net::Identity& identity);
@@ -68,7 +66,6 @@ class UserService {
   Dispatcher& dispatcher_;
   PushService& pushes_;
   DataService& data_;
-  WitnessService& witnesses_;
   std::map<std::tuple<std::string, Request::BodyCase, bool>, Bucket>
       buckets_;  // Only for those with credentials.
 };

@@ -51,6 +51,16 @@ class DataWorld : public World {
     request.mutable_add_user()->set_name(name);
     return {name, ask(*this, request).users(0).serial()};
   }
+  void revoke(const std::string& name) {
+    Request request;
+    request.mutable_revoke_user()->set_name(name);
+    ask(*this, request);
+  }
+  void accept_loss() {
+    Request request;
+    request.mutable_accept_loss();
+    ask(*this, request);
+  }
   User connect_only_to(size_t replica, const net::Identity& identity = {}) {
     const User user = connect(identity);
     for (const size_t step : {1, 2})

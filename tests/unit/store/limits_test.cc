@@ -1,5 +1,5 @@
-// Histories that the replicas which are left cannot tell from others. journal/bugs/store/limits-of-three.md says
-// why.
+// Histories that the replicas which are left cannot tell from others. journal/bugs/store/limits-of-three.md
+// says why.
 #include "simulation/known_bug.h"
 #include "unit/store/data_world.h"
 
@@ -30,14 +30,17 @@ TEST(Limits, ALossThatNothingHasSeenIsTold) {
   KNOWN_BUG(EXPECT_TRUE(world.store.replica(2).counters().results_may_be_lost), "results_may_be_lost");
 }
 
-TEST(Limits, ADeletionOutlivesARestoreOfAllThree) {
+TEST(Limits, ADeletionOutlivesBothOfItsDisks) {
   DataWorld world(1, 1);
   const Hash job = world.submit({});
   world.wait(job);
   world.network.run_for(1s);
-  const MemoryTable backup = world.store.disk(0).table();
+  world.store.kill(2);
+  world.network.run_for(3s);
   world.run(world.admin(), world.admin().session->remove(job));
-  world.restart_all([&](size_t replica) { world.store.disk(replica).table() = backup; });
+  world.restart_all([&](size_t replica) {
+    if (replica != 2) world.store.disk(replica).wipe();
+  });
   KNOWN_BUG(EXPECT_NE(exit_of([&] { world.status(job); }), "0"), "world.status(job)");
 }
 

@@ -228,15 +228,13 @@ TEST(Repeats, OtherBytesUnderTheNumberOfLostDataMakeANewJob) {
   Submission submission = Toy{.key = "k"}.submission();
   submission.data["t"] = 0;
   const auto submit = [&] { return world.run(world.admin(), world.admin().session->submit(submission, "")); };
-  world.store.kill(2);
-  world.network.run_for(3s);
   world.put("t", "old");
   const Hash old = submit();
   world.wait(old);
   world.network.run_for(1s);
-  world.restart_all([&](size_t replica) {
-    if (replica != 2) world.store.disk(replica).wipe();
-  });
+  // A loss that raises the alarm would make the numbers jump.
+  for (const Kind kind : {Kind::kData, Kind::kPromise, Kind::kProposal, Kind::kDecision})
+    world.lose_all(kind);
   ASSERT_EQ(world.status(old).state(), SAVED);
   const DataVersion fresh = world.put("t", "new");
   ASSERT_EQ(fresh.version(), 1);
