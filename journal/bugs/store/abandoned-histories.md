@@ -1,5 +1,7 @@
 # A backup of an abandoned history overwrote acknowledged data
 
+**Status:** the marks described here were replaced by [epochs and terms](../../epochs.md).
+
 Cases: audit-1 and history-3; mark-1 to mark-3, which the fix caused; last-1 to last-4, which its mending left; audit-2, which is partly open; and history-1 and history-2, which a first attempt caused. Found by the store's testers, models.
 
 **How it showed.** All three replicas are restored, and give out numbers and ids again. One is then restored from a later backup: versions changed their bytes, and a saved job "has been deleted". A node's tombstone did the same to a later job with its `--id` (audit-2).
