@@ -65,7 +65,6 @@ struct ProgramOptions {
   // The modules that are in files.
   [[nodiscard]] store::Program gather() const;
   // Likewise those that only pushed modules import.
-  [[nodiscard]] store::FindModules finder() const;
   [[nodiscard]] syntax::Lookup lookup() const;
   [[nodiscard]] store::Versions versions() const;
   // Of stored data. Version 0 is the newest.

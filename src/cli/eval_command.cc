@@ -11,8 +11,8 @@
 #include "code/compile.h"
 #include "code/loader.h"
 #include "machine/standalone.h"
+#include "packages/library_names.h"
 #include "store/client.h"
-#include "store/library_names.h"
 
 namespace lazuli::cli {
 namespace {
@@ -42,29 +42,32 @@ bool may_mean_pushed_modules(const store::Program& program) {
   for (const store::Source& source : program.sources())
     names.insert(source.imports().begin(), source.imports().end());
   for (const store::Source& source : program.sources()) names.erase(source.module());
-  return !std::ranges::all_of(names, store::was_always_in_library);
+  return !std::ranges::all_of(names, packages::was_always_in_library);
+}
+
+bool is_refusal_of_imports(const Error& error) {
+  const auto* refusal = dynamic_cast<const store::StoreError*>(&error);
+  return refusal != nullptr && refusal->exit_code() == kFailed;
 }
 
 // The cluster is needed only for pins, or if the files here are not enough, so eval works while it is down.
 code::Executable build(const EvalOptions& options) {
   const store::Program local = options.program.gather();
   const store::Versions pins = options.program.versions();
-  const auto resolved = [&] {
-    return store::Client(options.cluster.load()).resolve(local, pins, options.program.finder());
-  };
+  const auto resolved = [&] { return store::Client(options.cluster.load()).resolve(local, pins); };
   code::CompileResult result = compile(pins.empty() ? local : resolved(), options);
   if (result.status == code::CompileResult::Status::Refused && pins.empty() && options.cluster.given()) {
     try {
       result = compile(resolved(), options);
     } catch (const Error& error) {
+      if (is_refusal_of_imports(error)) throw;
       result.error += fmt::format("\nPushed modules could not be looked up: {}", error.what());
     }
   } else if (result.ok() && pins.empty() && options.cluster.given() && may_mean_pushed_modules(local)) {
     try {
       resolved();
     } catch (const Error& error) {
-      const auto* refusal = dynamic_cast<const store::StoreError*>(&error);
-      if (refusal != nullptr && refusal->exit_code() == kFailed) throw;
+      if (is_refusal_of_imports(error)) throw;
       tell("Imports are taken from the library, since pushed modules could not be looked up: {}\n",
            error.what());
     }

@@ -5,8 +5,8 @@
 #include "cli/format.h"
 #include "cli/sources.h"
 #include "cli/streams.h"
+#include "packages/library_names.h"
 #include "store/client.h"
-#include "store/library_names.h"
 
 namespace lazuli::cli {
 namespace {
@@ -33,7 +33,10 @@ void retire(const ModuleOptions& options) {
   const net::ClusterConfig config = options.cluster.load();
   store::Client client(config);
   store::Program last;
-  *last.add_sources() = store::retirement_of(options.module);
+  store::Source& source = *last.add_sources();
+  source.set_module(options.module);
+  source.set_file_name("<retired>");
+  source.set_text(packages::retirement_text(options.module));
   const std::vector<store::ModuleVersion> versions = client.modules(options.module);
   client.push(last, config.credential.identity.is_member() && !versions.empty() ? versions[0].owner() : "");
 }

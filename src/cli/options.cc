@@ -130,8 +130,6 @@ syntax::Lookup ProgramOptions::lookup() const {
 
 store::Program ProgramOptions::gather() const { return gather_program(file, lookup()); }
 
-store::FindModules ProgramOptions::finder() const { return module_finder(file, lookup()); }
-
 store::Versions ProgramOptions::versions() const {
   store::Versions versions;
   for (const std::string& pin : pins) {
@@ -178,8 +176,7 @@ store::Submission JobOptions::submission(const Arguments& arguments) const {
                                .key = key,
                                .label = label,
                                .versions = program.versions(),
-                               .user = user,
-                               .find_modules = program.finder()};
+                               .user = user};
   for (const auto& [name, file] : program.open_files()) {
     submission.file_bytes += file->size_bytes();
     submission.files[name] = [file, offset = uint64_t{0}](std::span<char> buffer) mutable {

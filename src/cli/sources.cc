@@ -44,7 +44,7 @@ PushedFiles gather_push(const std::filesystem::path& path, const std::vector<std
   files.cabal.set_name(package.library.package);
   files.cabal.set_version(package.library.version);
   for (const syntax::CabalBound& bound : package.library.bounds) {
-    store::VersionBound& added = *files.cabal.add_bounds();
+    packages::VersionBound& added = *files.cabal.add_bounds();
     added.set_package(bound.package);
     added.set_range(bound.range);
     added.set_place(bound.place);
@@ -53,17 +53,6 @@ PushedFiles gather_push(const std::filesystem::path& path, const std::vector<std
   for (const std::string& name : package.library.reexports) files.cabal.add_reexports(name);
   for (const std::string& name : package.left_out) files.cabal.add_left_out(name);
   return files;
-}
-
-store::FindModules module_finder(std::filesystem::path main_file, syntax::Lookup lookup) {
-  return [main_file = std::move(main_file), lookup = std::move(lookup)](const std::vector<std::string>& names,
-                                                                        store::Program& program) {
-    syntax::Lookup others = lookup;
-    for (const store::Source& source : program.sources()) others.skipped.insert(source.module());
-    for (syntax::ModuleFile& module :
-         refusing_large([&] { return syntax::read_imports(main_file, names, others); }))
-      *program.add_sources() = to_source(std::move(module));
-  };
 }
 
 }  // namespace lazuli::cli

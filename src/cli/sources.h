@@ -10,12 +10,10 @@ namespace lazuli::cli {
 
 // The modules that syntax::read_program finds.
 store::Program gather_program(const std::filesystem::path& main_file, const syntax::Lookup& lookup = {});
-// Looks in the same places for what pushed modules import.
-store::FindModules module_finder(std::filesystem::path main_file, syntax::Lookup lookup);
 
 struct PushedFiles {
   store::Program modules;
-  store::CabalFile cabal;
+  packages::CabalFile cabal;
   bool is_folder = false;
 };
 

@@ -231,12 +231,12 @@ Source Client::module(const std::string& name, uint64_t version) {
 }
 
 std::vector<ModuleVersion> Client::push(const Program& package, const std::string& user,
-                                        bool is_whole_package, const CabalFile& cabal) {
+                                        bool is_whole_package, const packages::CabalFile& cabal) {
   return impl_->run(impl_->session().push(package, user, is_whole_package, cabal));
 }
 
-Program Client::resolve(const Program& program, const Versions& versions, const FindModules& find_modules) {
-  return impl_->run(impl_->session().resolve(program, versions, find_modules));
+Program Client::resolve(const Program& program, const Versions& pins) {
+  return impl_->run(impl_->session().resolve(program, pins));
 }
 
 std::vector<ModuleVersion> Client::modules(const std::string& name) {

@@ -112,12 +112,12 @@ class Client {
   void sweep_uploads(Duration age);
 
   // Checks modules, and publishes all or none, with one number. They may import the library and other pushed
-  // modules. `user` is as in Submission.
+  // modules. One file is published with the rest of its package, and only its own version is returned. `user`
+  // is as in Submission.
   std::vector<ModuleVersion> push(const Program& package, const std::string& user = {},
-                                  bool is_whole_package = false, const CabalFile& cabal = {});
-  // The program, with the further files and the pushed modules that it needs appended.
-  Program resolve(const Program& program, const Versions& versions = {},
-                  const FindModules& find_modules = {});
+                                  bool is_whole_package = false, const packages::CabalFile& cabal = {});
+  // The program, with the pushed modules that it needs appended.
+  Program resolve(const Program& program, const Versions& pins = {});
   // Version 0 is the newest.
   Source module(const std::string& name, uint64_t version);
   // Every version of one module, oldest first; or, given no name, the newest version of every module.

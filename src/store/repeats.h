@@ -28,7 +28,6 @@ std::vector<std::string> former_origins(std::string_view user, const Commit& com
 std::string repeat_key(const Commit& commit);
 
 const Source* find_source(const Program& program, std::string_view module);
-// The repeat may have further files, which only newer pushed modules import.
 bool has_same_own_code(const Program& job, const Commit& repeat);
 // After a restore, or the loss of two disks, a number may be given to other bytes.
 bool has_same_data(const JobRecord& job, const Commit& commit);

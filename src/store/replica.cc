@@ -144,7 +144,10 @@ Task<Reply> Replica::answer_user(const net::Peer& from, const net::Identity& ide
     case Request::kPrepare:
       co_return co_await submissions_.prepare({identity.user, from}, *request.mutable_prepare());
     case Request::kResolve:
-      co_return co_await submissions_.resolve(*request.mutable_resolve());
+      co_return co_await modules_.supply(*request.mutable_resolve()->mutable_program(),
+                                         request.resolve().lock());
+    case Request::kLookUp:
+      co_return co_await modules_.look_up(acting_user(identity, request.look_up().user()), request.look_up());
     case Request::kPutInput:
       co_await submissions_.put_input(identity, *request.mutable_put_input());
       break;

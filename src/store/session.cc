@@ -24,17 +24,6 @@ void check_input_size(uint64_t bytes) {
   if (bytes > kMaxInputBytes) refuse("the input is over the limit of {} GiB", kMaxInputBytes >> 30);
 }
 
-Prepare with_pins(const Program& program, const Versions& versions) {
-  Prepare prepare;
-  *prepare.mutable_program() = program;
-  for (const auto& [module, version] : versions) {
-    ModuleVersion& pin = *prepare.add_versions();
-    pin.set_module(module);
-    pin.set_version(version);
-  }
-  return prepare;
-}
-
 }  // namespace
 
 Session::Session(net::Transport& transport, std::vector<net::Address> replicas, const Hash& secret,
@@ -72,35 +61,12 @@ Task<Reply> Session::ask(Request request) {
   co_return co_await caller_.call(std::move(request), kPatience);
 }
 
-// `prepare` is the request's body, and gains the files that are found.
-Task<Reply> Session::ask_with_files(Request& request, Prepare& prepare, const FindModules& find_modules) {
-  prepare.set_has_files(find_modules != nullptr);
-  while (true) {
-    const Reply reply = co_await ask(request);
-    if (reply.wanted().empty()) co_return reply;
-    find_modules({reply.wanted().begin(), reply.wanted().end()}, *prepare.mutable_program());
-    check_limits(prepare.program());
-    prepare.mutable_no_file()->MergeFrom(reply.wanted());
-  }
-}
-
 Task<bool> Session::prepare(const Submission& submission, Commit& commit) {
   Request prepare;
-  *prepare.mutable_resolve() = with_pins(submission.program, submission.versions);
-  *commit.mutable_pins() = prepare.resolve().versions();
-  // The commit has the user's files even if what follows is refused.
-  const FindModules find_modules = [&](const std::vector<std::string>& names, Program& program) {
-    submission.find_modules(names, program);
-    *commit.mutable_program() = program;
-  };
-  // Only a `prepare` counts against the user's rate, so the files are found first.
-  if (submission.find_modules) co_await ask_with_files(prepare, *prepare.mutable_resolve(), find_modules);
+  *prepare.mutable_prepare() = co_await lock(submission.program, submission.versions);
   for (const auto& [name, version] : submission.data)
     *commit.add_data() = co_await find_data(name, version, submission.user);
-  prepare.set_allocated_prepare(prepare.release_resolve());
-  const Reply prepared =
-      co_await ask_with_files(prepare, *prepare.mutable_prepare(), submission.find_modules);
-  *commit.mutable_program() = prepare.prepare().program();
+  const Reply prepared = co_await ask(std::move(prepare));
   commit.mutable_program()->mutable_sources()->MergeFrom(prepared.pushed_sources());
   commit.set_compile_seconds(prepared.compile_seconds());
   co_return prepared.uses_input();
@@ -121,6 +87,11 @@ Task<Hash> Session::submit(Submission submission, std::string user) {
     DataVersion& asked = *commit.add_asked_data();
     asked.set_name(name);
     asked.set_version(version);
+  }
+  for (const auto& [module, version] : submission.versions) {
+    ModuleVersion& pin = *commit.add_pins();
+    pin.set_module(module);
+    pin.set_version(version);
   }
   check_limits(commit);
 
@@ -385,34 +356,6 @@ Task<> Session::sweep_uploads(Duration age) {
   Request request;
   request.mutable_sweep_uploads()->set_least_age_ms(age / 1ms);
   co_await ask(std::move(request));
-}
-
-Task<Program> Session::resolve(Program program, Versions versions, FindModules find_modules) {
-  check_limits(program);
-  Request request;
-  *request.mutable_resolve() = with_pins(program, versions);
-  const Reply reply = co_await ask_with_files(request, *request.mutable_resolve(), find_modules);
-  program = request.resolve().program();
-  program.mutable_sources()->MergeFrom(reply.pushed_sources());
-  co_return program;
-}
-
-Task<std::vector<ModuleVersion>> Session::push(Program package, std::string user, bool is_whole_package,
-                                               CabalFile cabal) {
-  check_limits(package);
-  Request request;
-  Push& push = *request.mutable_push();
-  *push.mutable_sources() = package.sources();
-  push.set_user(std::move(user));
-  push.set_is_whole_package(is_whole_package);
-  *push.mutable_cabal() = std::move(cabal);
-  while (true) {
-    const Reply reply = co_await ask(request);
-    if (reply.next_number() == 0 && !reply.modules().empty())
-      co_return std::vector(reply.modules().begin(), reply.modules().end());
-    push.set_version(reply.next_number());
-    *push.mutable_imports() = reply.modules();
-  }
 }
 
 }  // namespace lazuli::store

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "packages/catalogue.h"
 #include "store/backup.h"
 #include "store/chunk_writer.h"
 #include "store/client.h"
@@ -45,8 +46,8 @@ class Session : public net::Process {
   Task<JobList> list(JobFilter filter = {});
   Task<JobStatus> cancel(Hash job);
   Task<std::vector<ModuleVersion>> push(Program package, std::string user, bool is_whole_package = false,
-                                        CabalFile cabal = {});
-  Task<Program> resolve(Program program, Versions versions, FindModules find_modules = {});
+                                        packages::CabalFile cabal = {});
+  Task<Program> resolve(Program program, Versions pins);
   Task<DataVersion> put(NewData data);
   Task<DataVersion> find_data(std::string name, uint64_t version, std::string user);
   Task<> read_data(DataVersion data, std::optional<Hash> job, Client::Sink sink);
@@ -62,7 +63,11 @@ class Session : public net::Process {
   Task<Reply> ask(Request request);
 
  private:
-  Task<Reply> ask_with_files(Request& request, Prepare& prepare, const FindModules& find_modules);
+  // Makes the choice again and again, until the catalogue has all that it asks for.
+  Task<> choose(std::string user, std::function<void(packages::Catalogue&)> choice);
+  Task<Prepare> lock(Program program, Versions pins);
+  // Gives a push of one file the other modules of its package.
+  Task<> complete(Push& push);
   Task<> append(ChunkWriter& writer, const Reader& read);
   Task<Manifest> upload(const Submission& submission, std::string nonce);
   Task<> discard_upload(std::string nonce);

@@ -41,13 +41,6 @@ Task<bool> Session::prepare_repeat(const Submission& submission, std::string use
 
   const auto program = decode<Program>(job.program());
   const Hash newest = content_of(user, commit);
-  // A pushed module may have imported some of the user's files then, and not do so now.
-  std::vector<std::string> own;
-  for (const Source& source : program.sources()) {
-    if (source.version() == 0 && find_source(commit.program(), source.module()) == nullptr)
-      own.push_back(source.module());
-  }
-  if (!own.empty() && submission.find_modules) submission.find_modules(own, *commit.mutable_program());
   if (!has_same_own_code(program, commit)) refuse_other_work(id);
   *commit.mutable_program() = program;
   const bool is_data_newest = has_same_data(job, commit);

@@ -10,18 +10,15 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "packages/manifest.h"
 #include "store/job.pb.h"
 
 namespace lazuli::store {
 
-using Versions = std::map<std::string, uint64_t>;
+using packages::Versions;
 
 // Fills the start of the buffer, and returns how much: 0 at the end.
 using Reader = std::function<size_t(std::span<char>)>;
-
-// Appends the modules with those names that have files, and likewise what they import, unless the program has
-// them.
-using FindModules = std::function<void(const std::vector<std::string>&, Program&)>;
 
 struct Submission {
   // The main module first, then the user's own modules. Other imports are looked up among pushed modules.
@@ -42,8 +39,6 @@ struct Submission {
   Versions versions;
   // Only for holders of the cluster key: whose job it is. Empty means "operator".
   std::string user;
-  // For what pushed modules import. Unset means that the user has no further files.
-  FindModules find_modules;
 };
 
 // What a user hands over to store data.

@@ -46,7 +46,8 @@ def test_a_pin_fixes_the_modules_imports(cluster, program, command):
     both = program(printing("f scale", lib, util), "Both.hs")
     assert f"{util}.hs" in cluster.fails(1, command, pin, both)
     program(constant(util, 10), f"{util}.hs")
-    assert cluster.ok(command, pin, both) == "100\n"
+    assert f"add --pin {util}=1" in cluster.fails(1, command, pin, both)
+    assert cluster.ok(command, pin, f"--pin={util}=1", both) == "100\n"
 
     for _ in range(2):
         assert cluster.ok("push", program(scaling(lib, middle), "away/Lib.hs")) == f"{lib}=2\n"

@@ -1,8 +1,6 @@
-"""An import of a pushed module does not move to another package in silence."""
+"""A job has one whole push of each package, and an import does not move to another package in silence."""
 
 import pytest
-from known_bugs import known_bug
-from open.stage import setting_up
 
 
 def module_text(module, value):
@@ -44,30 +42,29 @@ def printing(program):
     return write
 
 
-def test_a_copy_of_a_module_does_not_lead_into_another_package(cluster, push, printing):
+def test_a_package_keeps_its_own_modules_though_another_has_their_names(cluster, push, printing):
     push("ferries", Ferry="Fare", Fare="Toll", Toll=1)
-    push("barges", Barge="Fare", Fare="Toll", Toll=1)
-    assert cluster.ok("eval", printing("Ferry")) == "[1]\n"
     push("barges", Barge="Fare", Fare="Toll", Toll=77)
-    assert "Ferry=1 imports Toll=1 of its own package, but Toll=3" in cluster.fails(1, "eval", printing("Ferry"))
+    assert cluster.ok("eval", printing("Ferry")) == "[1]\n"
     assert cluster.ok("eval", printing("Barge")) == "[77]\n"
+    assert "two pushes with a module Fare" in cluster.fails(1, "eval", printing("Ferry", "Barge"))
 
 
 def test_a_pin_does_not_give_its_imports_to_another_package(cluster, push, printing):
     push("trams", Tram="Gauge", Gauge=1)
     push("trains", Train="Gauge", Gauge=77)
     words = ["eval", "--pin=Tram=1", printing("Tram", "Train")]
-    assert "Train=2 imports Gauge=2 of its own package, but the pin Tram=1 needs Gauge=1" in cluster.fails(1, *words)
+    assert "two pushes with a module Gauge" in cluster.fails(1, *words)
     push("trains", ["Gauge"], Train="Gauge", Gauge=77)
     assert cluster.ok(*words) == "[1,77]\n"
 
 
-def test_a_pin_does_not_give_its_imports_to_a_later_push_of_its_package(cluster, push, printing):
+def test_a_pin_of_one_module_takes_its_whole_push(cluster, push, printing):
     for value in (1000, 1):
         push("paces", ["Pace"], Stroll="Pace", Hike="Pace", Pace=value)
     words = ["eval", "--pin=Stroll=1", printing("Stroll", "Hike")]
-    assert "the pin Stroll=1 needs paces:Pace=1" in cluster.fails(1, *words)
-    assert cluster.ok("eval", "--pin=Hike=1", *words[1:]) == "[1000,1000]\n"
+    assert cluster.ok(*words) == cluster.ok(*words, "--pin=Hike=1") == "[1000,1000]\n"
+    assert "the pins conflict" in cluster.fails(1, *words, "--pin=Hike=2")
 
 
 def test_an_import_follows_its_dependency_and_no_other_package(cluster, push, printing):
@@ -76,6 +73,8 @@ def test_an_import_follows_its_dependency_and_no_other_package(cluster, push, pr
     push("globes", Globe="Datum", Datum=2, Pole=0)
     assert cluster.ok("eval", printing("Chart")) == "[2]\n"
     push("surveys", Survey="Datum", Datum=77)
+    assert cluster.ok("eval", printing("Chart")) == "[2]\n"
+    push("globes", Globe=0)
     assert "Chart=1 imports Datum=1, but Datum=3 was pushed with the package surveys" in (
         cluster.fails(1, "eval", printing("Chart")))
     assert cluster.ok("eval", "--pin=Chart=1", printing("Chart")) == "[1]\n"
@@ -86,14 +85,17 @@ def test_a_file_that_is_pushed_alone_does_not_swap_a_hidden_import(cluster, push
     folder = push("dives", ["Depth"], Dive="Depth", Depth=1)
     assert "Dive.hs imports the hidden dives:Depth" in cluster.fails(1, "push", folder / "Dive.hs")
     copy = program(module_text("Dive", "Depth"), "alone/Dive.hs")
-    assert "Dive=1 imports the hidden dives:Depth" in cluster.fails(1, "push", copy)
+    assert "the hidden dives:Depth" in cluster.fails(1, "push", copy)
     assert cluster.ok("eval", printing("Dive")) == "[1]\n"
 
 
 def test_a_package_of_one_module_does_not_replace_that_of_another(cluster, push, printing):
     push("kilns", Kiln="Heat", Heat=1)
     push("weather", Heat=77)
-    cluster.fails(1, "eval", printing("Kiln"))
+    assert cluster.ok("eval", printing("Kiln")) == "[1]\n"
+    for job in (("Kiln", "Heat"), ("Heat", "Kiln")):
+        assert "Add --pin Heat=1," in cluster.fails(1, "eval", printing(*job))
+        assert cluster.ok("eval", "--pin=Heat=1", printing(*job)) == "[1,1]\n"
 
 
 def test_a_hidden_module_is_stale_though_the_pushes_share_no_name(cluster, push, printing):
@@ -113,7 +115,8 @@ def test_a_dropped_module_is_stale_until_another_package_has_it(cluster, push, p
     push("forges", Anvil=1)
     push("forges", Forge=2)
     assert "the package forges does not expose it" in cluster.fails(1, "eval", printing("Anvil"))
-    assert cluster.ok("eval", "--pin=Anvil=1", printing("Anvil", "Forge")) == "[1,2]\n"
+    assert cluster.ok("eval", "--pin=Anvil=1", printing("Anvil")) == "[1]\n"
+    assert "two pushes of forges" in cluster.fails(1, "eval", "--pin=Anvil=1", printing("Anvil", "Forge"))
     push("smithies", Anvil=3)
     push("forges", needs="smithies", Forge="Anvil")
     assert cluster.ok("eval", printing("Anvil", "Forge")) == "[3,3]\n"
@@ -121,38 +124,35 @@ def test_a_dropped_module_is_stale_until_another_package_has_it(cluster, push, p
 
 def test_a_package_does_not_import_what_it_drops(cluster, push, package):
     push("wells", Well="Rope", Rope=1)
-    assert "not in `build-depends`" in cluster.fails(1, "push", package("wells", Well="Rope"))
+    assert "now hides or drops" in cluster.fails(1, "push", package("wells", Well="Rope"))
 
 
 def test_an_import_does_not_follow_a_package_that_has_all_the_modules_of_its_own(cluster, push, printing):
     push("tides", Tide=1)
     push("ports", needs="tides", Port="Tide")
     push("moons", Tide=77, Moon=0)
-    assert "Tide=2 was pushed with the package moons" in cluster.fails(1, "eval", printing("Port"))
+    assert cluster.ok("eval", printing("Port")) == "[1]\n"
     push("ports", needs="moons", Port="Tide")
     assert cluster.ok("eval", printing("Port")) == "[77]\n"
 
 
-def test_a_renamed_package_that_hides_a_module_leaves_it_stale(cluster, push, printing):
+def test_a_renamed_package_is_not_mixed_with_what_it_was(cluster, push, printing):
     push("canoes", Canoe="Paddle", Paddle=1)
     push("kayaks", ["Paddle"], Canoe="Paddle", Paddle=2)
-    assert "stale" in cluster.fails(1, "eval", printing("Canoe", "Paddle"))
+    assert "two pushes with a module Canoe" in cluster.fails(1, "eval", printing("Canoe", "Paddle"))
 
 
 def test_a_push_imports_only_from_its_build_depends(cluster, push, package, printing, program):
     push("metres", Unit=1)
     push("yards", Unit=77)
-    for needs, message in [("metres", "push metres again"), ("base", "yards, which is not in `build-depends`"),
-                           ("metres, yards", "metres exposes it too")]:
+    for needs, message in [("base", "yards, which is not in `build-depends`"),
+                           ("metres, yards", "yards exposes it too")]:
         assert message in cluster.fails(1, "push", package("rulers", needs=needs, Ruler="Unit"))
-    rulers = package("rulers", needs="metres", Ruler="Unit")
     nameless = program(module_text("Unit", 78), "plain/Unit.hs")
     for other in (nameless, nameless.parent):
         cluster.ok("push", other)
-        assert "push metres again" in cluster.fails(1, "push", rulers)
-    push("metres", Unit=1)
-    cluster.ok("push", rulers)
-    assert cluster.ok("eval", printing("Ruler")) == "[1]\n"
+        push("rulers", needs="metres", Ruler="Unit")
+        assert cluster.ok("eval", printing("Ruler")) == "[1]\n"
 
 
 def test_or_from_what_those_export_again(cluster, push, printing):
@@ -197,7 +197,7 @@ def test_a_file_of_a_package_is_pushed_as_a_part_of_it(cluster, push, printing, 
     for _ in range(2):
         assert cluster.ok("push", file) == "Flame=3\n"
     assert cluster.ok("eval", printing("Lamp")) == "[2]\n"
-    cluster.fails(1, "eval", printing("Oven"))
+    assert cluster.ok("eval", printing("Oven")) == "[1]\n"
     cluster.ok("push", file.with_name("Lamp.hs"))
     assert cluster.ok("eval", printing("Lamp", "Flame")) == "[2,2]\n"
 
@@ -221,11 +221,12 @@ def test_a_push_is_refused_if_a_pushed_package_is_out_of_its_bounds(cluster, pus
     assert cluster.ok("eval", printing("Gate")) == "[2]\n"
 
 
-def test_or_out_of_those_of_a_package_that_it_needs(cluster, push, package):
+def test_a_push_is_refused_if_it_is_out_of_the_bounds_of_a_package_that_it_imports(cluster, push, package):
     push("grain", Grain=1)
     push("flour", needs="grain <2", Flour=0)
     push("grain", version="2", Grain=77)
-    assert "flour.cabal:7: " in cluster.fails(1, "push", package("bread", needs="flour, grain", Bread="Grain"))
+    bread = package("bread", needs="flour, grain", Bread="Grain", Crust="Flour")
+    assert "flour.cabal:7: " in cluster.fails(1, "push", bread)
 
 
 def test_an_import_follows_its_dependency_only_within_its_bounds(cluster, push, printing):
@@ -236,7 +237,8 @@ def test_an_import_follows_its_dependency_only_within_its_bounds(cluster, push, 
     push("clocks", ["Tick"], version="2", Clock="Tick", Tick=77)
     assert "towers.cabal:7: `build-depends` has clocks <2" in cluster.fails(1, "eval", printing("Tower"))
     assert cluster.ok("eval", "--pin=Tower=1", printing("Tower")) == "[1]\n"
-    assert cluster.ok("eval", "--pin=Clock=3", printing("Tower")) == "[77]\n"
+    assert cluster.ok("eval", "--pin=Clock=2", printing("Tower")) == "[2]\n"
+    assert "remove the pin Clock=3" in cluster.fails(1, "eval", "--pin=Clock=3", printing("Tower"))
     push("towers", needs="clocks <3", Tower="Clock")
     assert cluster.ok("eval", printing("Tower")) == "[77]\n"
 
@@ -247,11 +249,10 @@ def test_a_bound_is_not_met_by_a_module_with_no_version(cluster, push, package, 
     push("candles", needs="wicks", Candle="Wick")
 
 
-def test_nor_by_one_file_of_the_next_version(cluster, push, package):
+def test_one_file_does_not_give_its_siblings_the_next_version(cluster, push, package):
     push("cups", Cup=1, Saucer=77)
-    cluster.ok("push", package("cups", version="2", Cup=2, Saucer=2) / "Cup.hs")
     assert "Saucer=1 was pushed with cups-1" in (
-        cluster.fails(1, "push", package("trays", needs="cups >=2", Tray="Saucer")))
+        cluster.fails(1, "push", package("cups", version="2", Cup=2, Saucer=2) / "Cup.hs"))
 
 
 def test_the_librarys_version_is_not_given_for_a_pushed_package_of_its_name(cluster, push, package):
@@ -260,14 +261,14 @@ def test_the_librarys_version_is_not_given_for_a_pushed_package_of_its_name(clus
     push("bars", needs="parallel", Bar=0)
 
 
-def test_a_module_is_stale_if_its_folder_drops_it_as_it_gains_a_cabal_file(cluster, push, package, printing, program):
+def test_a_folder_is_not_mixed_with_the_cabal_package_that_it_became(cluster, push, package, printing, program):
     program(module_text("Mast", 1), "plain/Mast.hs")
     oar = program(module_text("Oar", 77), "plain/Oar.hs")
     cluster.ok("push", oar.parent)
-    assert "drops it, but still needs it" in cluster.fails(1, "push", package("yachts", Mast="Oar"))
+    assert "two pushes with a module Mast" in cluster.fails(1, "push", package("yachts", Mast="Oar"))
     push("yachts", Mast=2)
-    assert "Oar=1 is stale" in cluster.fails(1, "eval", printing("Mast", "Oar"))
-    assert cluster.ok("eval", "--pin=Oar=1", printing("Mast", "Oar")) == "[2,77]\n"
+    assert "Add --pin Mast=1," in cluster.fails(1, "eval", printing("Mast", "Oar"))
+    assert cluster.ok("eval", "--pin=Oar=1", printing("Mast", "Oar")) == "[1,77]\n"
     cluster.ok("push", oar)
     assert cluster.ok("eval", printing("Mast", "Oar")) == "[2,77]\n"
 
@@ -276,11 +277,11 @@ def test_a_file_gets_no_stranger_for_a_module_of_its_own_package(cluster, push, 
     cluster.ok("push", program(module_text("Hinge", 77), "alone/Hinge.hs"))
     doors = package("doors", Door="Hinge", Knob=0, Hinge=1)
     for user in ("operator", "bob"):
-        assert "not this package's own Hinge" in cluster.fails(1, "push", "--user", user, doors / "Door.hs")
+        assert "its package's own Hinge" in cluster.fails(1, "push", "--user", user, doors / "Door.hs")
     cluster.ok("push", "--user=bob", doors / "Knob.hs")
     assert "push doors again" in cluster.fails(1, "push", package("halls", needs="doors", Hall="Hinge"))
     push("nets", Knot=77)
-    assert "not this package's own Knot" in (
+    assert "its package's own Knot" in (
         cluster.fails(1, "push", "--user=bob", package("nets", Net="Knot", Knot=1) / "Net.hs"))
 
 
@@ -295,26 +296,29 @@ def test_nor_the_librarys_module(cluster, package, program):
     assert "could be of woods" in cluster.fails(1, "push", parks)
 
 
-def test_a_file_is_stale_once_its_renamed_package_hides_it(cluster, push, package, printing):
+def test_a_file_is_not_mixed_with_its_renamed_package(cluster, push, package, printing):
     push("carts", Cart="Axle", Axle=1)
     cluster.ok("push", package("carts", Cart="Axle", Axle=77) / "Axle.hs")
     push("wagons", ["Axle"], Cart="Axle", Axle=2)
-    assert "stale" in cluster.fails(1, "eval", printing("Axle"))
+    assert "two pushes with a module Cart" in cluster.fails(1, "eval", printing("Axle", "Cart"))
 
 
-def test_a_file_cannot_expose_what_its_package_hid_or_dropped(cluster, push, package):
+def test_a_file_cannot_expose_what_its_package_hid_or_dropped(cluster, push, package, printing):
     push("bells", Bell=0, Chime=77)
     push("bells", ["Clapper"], Bell="Clapper", Clapper=77)
-    for name, file in [("Clapper", "Clapper.hs"), ("Clapper", "Bell.hs"), ("Chime", "Bell.hs")]:
-        assert f"now exposes {name}" in cluster.fails(1, "push", package("bells", Bell=0, **{name: 2}) / file)
+    for file in ("Clapper.hs", "Bell.hs"):
+        assert "now exposes Clapper" in cluster.fails(1, "push", package("bells", Bell=0, Clapper=2) / file)
+    cluster.ok("push", package("bells", Bell=0, Chime=2) / "Bell.hs")
+    assert "Chime=1 is stale" in cluster.fails(1, "eval", printing("Chime"))
     cluster.ok("push", push("bells", Bell="Clapper", Clapper=2) / "Clapper.hs")
+    assert "hides or drops Clapper" in cluster.fails(1, "push", package("bells", Bell=0) / "Bell.hs")
 
 
 def test_a_bound_holds_if_a_new_version_moves_a_module_to_another_package(cluster, push, printing):
     push("lands", Land="Soil", Soil=1)
     push("atlases", needs="lands <2", Atlas="Land")
     push("lands", version="2", Land="Soil", Soil=1)
-    assert cluster.ok("eval", printing("Atlas")) == "[1]\n"
+    assert "add --pin Atlas=1," in cluster.fails(1, "eval", printing("Atlas"))
     push("soils", Soil=77)
     push("lands", needs="soils", version="2.1", Land="Soil")
     assert "atlases.cabal:7: " in cluster.fails(1, "eval", printing("Atlas"))
@@ -329,18 +333,9 @@ def test_a_bound_holds_for_what_a_dependency_comes_to_need(cluster, push, printi
     push("ropes", version="2", Cord=0)
     push("levers", needs="inches", Lever=2)
     assert cluster.ok("eval", printing("Crane")) == "[2]\n"
-    for needs, value in [("inches", "Inch"), ("inches >=2", 77), ("ropes >=2", 77)]:
+    for needs, value in [("inches", "Inch"), ("ropes >=2", "Cord")]:
         push("levers", needs=needs, Lever=value)
         assert "`build-depends` has " in cluster.fails(1, "eval", printing("Crane"))
-
-
-def test_a_bound_holds_for_an_indirect_import_with_no_version(cluster, push, package, printing, program):
-    cluster.ok("push", program(module_text("Wax", 77), "plain/Wax.hs").parent)
-    push("stamps", Stamp=1)
-    letters = push("letters", needs="stamps, waxes <2", Letter="Stamp")
-    push("stamps", needs="waxes", Stamp="Wax")
-    for words in (["eval", printing("Letter")], ["push", letters]):
-        assert "Wax=1, which could be of waxes" in cluster.fails(1, *words)
 
 
 def test_the_bounds_of_a_package_that_exports_a_module_again_hold(cluster, push, printing):
@@ -351,7 +346,7 @@ def test_the_bounds_of_a_package_that_exports_a_module_again_hold(cluster, push,
     push("dials", version="2", Dial=77)
     assert "fronts.cabal:7: " in cluster.fails(1, "eval", printing("Spire"))
     push("fronts", version="3", needs="dials", **again)
-    assert "fronts.cabal:7: " in cluster.fails(1, "eval", printing("Spire"))
+    assert "spires.cabal:7: " in cluster.fails(1, "eval", printing("Spire"))
     push("fronts", version="2", Front=0)
     assert "no longer export" in cluster.fails(1, "eval", printing("Spire"))
     push("fronts", version="2.1", needs="dials", **again)
@@ -367,26 +362,22 @@ def test_a_module_that_is_exported_again_is_of_the_package_that_is_named(cluster
     assert "chests.cabal:8" in cluster.fails(1, "push", chests)
 
 
-def test_a_file_that_copies_the_newest_version_is_judged_as_that(cluster, push, printing, program):
+def test_pushed_code_never_imports_a_file_whatever_its_text(cluster, push, printing, program):
     push("reeds", Reed=1)
-    push("oboes", needs="reeds <2", Oboe="Reed")
-    program(module_text("Reed", 77), "Reed.hs")
-    push("reeds", version="2", Reed=77)
-    assert "oboes.cabal:7: " in cluster.fails(1, "eval", printing("Oboe"))
-    push("marshes", Reed=77)
-    assert "the package marshes" in cluster.fails(1, "eval", printing("Oboe"))
-    push("reeds", version="1.1", Reed=77)
-    assert cluster.ok("eval", printing("Oboe")) == "[77]\n"
+    push("oboes", needs="reeds", Oboe="Reed")
+    for value in (1, 77):
+        file = program(module_text("Reed", value), "Reed.hs")
+        assert cluster.ok("eval", printing("Oboe")) == "[1]\n"
+        assert f"{file}: rename that module, or add --pin Reed=1" in cluster.fails(1, "eval", printing("Oboe", "Reed"))
+        assert cluster.ok("eval", "--pin=Reed=1", printing("Oboe", "Reed")) == "[1,1]\n"
 
 
 def test_a_file_that_is_a_copy_does_not_lead_into_another_package(cluster, push, printing, program):
     push("harps", Harp="Frame", Frame="Peg", Peg=1)
     program(module_text("Frame", "Peg"), "Frame.hs")
-    assert cluster.ok("eval", printing("Harp")) == "[1]\n"
     push("tents", Peg=77)
-    assert "Frame=1 imports Peg=1 of its own package" in cluster.fails(1, "eval", printing("Harp"))
     program(module_text("Peg", 2), "Peg.hs")
-    assert cluster.ok("eval", printing("Harp")) == "[2]\n"
+    assert cluster.ok("eval", printing("Harp")) == "[1]\n"
 
 
 def test_a_bound_holds_though_its_owner_later_has_a_package_of_that_name(cluster, push, package, printing):
@@ -446,7 +437,7 @@ def test_a_file_may_lift_a_bound_that_its_siblings_do_not_use(cluster, push, pac
     assert cluster.ok("eval", printing("Salad")) == "[3]\n"
 
 
-def test_a_plan_is_found_among_many_packages_that_have_moved_on(cluster, push, printing):
+def test_one_pin_goes_back_past_many_packages_that_have_moved_on(cluster, push, printing):
     twigs = {f"twig{i}x": f"Twig{i}" for i in range(10)}
     push("trunks", Trunk=1)
     push("barks", Bark=1)
@@ -458,16 +449,18 @@ def test_a_plan_is_found_among_many_packages_that_have_moved_on(cluster, push, p
     for name, module in twigs.items():
         push(name, version="2", needs="trunks >=2", **{module: "Trunk"})
     push("barks", Bark=2)
-    assert cluster.ok("eval", printing(*crowns)) == f"[2{',1' * 10}]\n"
+    assert "add --pin Crown=1," in cluster.fails(1, "eval", printing(*crowns))
+    assert cluster.ok("eval", "--pin=Crown=1", printing(*crowns)) == f"[1{',1' * 10}]\n"
 
 
-def test_a_dependency_keeps_what_it_imports_through_a_reexport(cluster, push, package):
+def test_a_dependency_keeps_what_it_imports_through_a_reexport(cluster, push, printing):
     push("pines", Cone=2)
     push("firs", Cone=77)
     push("groves", needs="firs", fields="reexported-modules: Cone", Grove=0)
     push("jays", needs="groves", Jay="Cone")
     push("groves", version="2", needs="pines", fields="reexported-modules: Cone", Grove=0)
-    assert "no longer export" in cluster.fails(1, "push", package("hawks", needs="jays, groves >=2", Hawk="Jay"))
+    push("hawks", needs="jays, groves >=2", Hawk="Jay")
+    assert cluster.ok("eval", printing("Hawk")) == "[77]\n"
 
 
 def test_a_file_that_is_a_copy_keeps_the_bounds_of_its_package(cluster, push, printing, program):
@@ -485,15 +478,15 @@ def test_a_pin_of_a_third_module_does_not_mix_two_pushes_of_a_dependency(cluster
     cluster.ok("push", program(module_text("Spy", "Encode"), "alone/Spy.hs"))
     push("codes", version="2", Encode=2, Decode=2)
     push("radios", needs="codes", Send="Encode", Hear="Decode")
-    assert "of two pushes of codes" in cluster.fails(1, "eval", "--pin=Spy=1", printing("Spy", "Send", "Hear"))
+    assert cluster.ok("eval", "--pin=Spy=1", printing("Spy", "Send", "Hear")) == "[77,77,77]\n"
 
 
-def test_nor_does_it_meet_a_bound_with_a_module_of_no_version(cluster, push, printing, program):
+def test_a_pin_does_not_meet_a_bound_with_a_module_of_no_version(cluster, push, printing, program):
     cluster.ok("push", program(module_text("Key", 77), "alone/Key.hs"))
     cluster.ok("push", program(module_text("Thief", "Key"), "alone/Thief.hs"))
     push("keys", version="2", Key=2)
     push("locks", needs="keys >=2", Lock="Key")
-    assert "Key=1, which could be of keys" in cluster.fails(1, "eval", "--pin=Thief=1", printing("Thief", "Lock"))
+    assert "two pushes with a module Key" in cluster.fails(1, "eval", "--pin=Thief=1", printing("Thief", "Lock"))
 
 
 def test_a_folder_inside_a_package_does_not_lose_its_options(cluster, program):
@@ -519,10 +512,10 @@ def test_a_pin_does_not_mix_two_pushes_if_the_later_is_of_one_file(cluster, push
     cluster.ok("push", package("scales", Left=2, Right=3) / "Right.hs")
     push("shops", needs="scales", Buy="Left", Sell="Right")
     assert cluster.ok("eval", printing("Cheat", "Buy", "Sell")) == "[2,2,3]\n"
-    assert "of two pushes of scales" in cluster.fails(1, "eval", "--pin=Cheat=1", printing("Cheat", "Buy", "Sell"))
+    assert cluster.ok("eval", "--pin=Cheat=1", printing("Cheat", "Buy", "Sell")) == "[77,77,77]\n"
 
 
-def test_a_plan_is_found_past_the_versions_of_unrelated_packages(cluster, push, printing):
+def test_a_job_runs_past_the_versions_of_unrelated_packages(cluster, push, printing):
     def push_chain(version, bound):
         push("rocks", version=version, Rock=0)
         push("sands", version=version, needs=f"rocks {bound}", Sand=0)
@@ -553,10 +546,10 @@ def test_a_pin_does_not_mix_two_pushes_under_two_pushes_of_the_importer(cluster,
     cluster.ok("push", program(module_text("Mole", "Seal"), "alone/Mole.hs"))
     push("ciphers", version="2", Seal=2, Unseal=2)
     push("posts", needs="ciphers", Mail="Seal", Fetch="Unseal")
-    cluster.ok("push", package("posts", needs="ciphers", version="2", Mail="Seal", Fetch="Unseal") / "Fetch.hs")
+    cluster.ok("push", package("posts", needs="ciphers >=1", Mail="Seal", Fetch="Unseal") / "Fetch.hs")
     job = printing("Mole", "Mail", "Fetch")
     assert cluster.ok("eval", job) == "[2,2,2]\n"
-    assert "of two pushes of ciphers" in cluster.fails(1, "eval", "--pin=Mole=1", job)
+    assert cluster.ok("eval", "--pin=Mole=1", job) == "[77,77,77]\n"
     assert cluster.ok("eval", "--pin=Mole=1", "--pin=Unseal=1", job) == "[77,77,77]\n"
 
 
@@ -566,78 +559,71 @@ def test_a_pin_of_a_file_that_was_pushed_alone_brings_its_siblings(cluster, push
     folder = package("organs", Bellows=2, Flue="Bellows", Pedal=7)
     for file in ("Flue.hs", "Bellows.hs", "Pedal.hs"):
         cluster.ok("push", folder / file)
-    assert cluster.ok("eval", "--pin=Flue=2", printing("Hymn", "Psalm")) == "[1,7]\n"
+    assert cluster.ok("eval", "--pin=Flue=2", printing("Hymn", "Psalm")) == "[1,0]\n"
+    assert cluster.ok("eval", printing("Hymn", "Psalm")) == "[2,7]\n"
 
 
-@known_bug("each package's modules are checked for a mixture, but not the whole job's")
 @pytest.mark.parametrize("importers", ["Packages", "Folder", "Job"])
 def test_a_pin_does_not_mix_two_pushes_outside_one_package(cluster, push, printing, program, importers):
     pack, unpack, old, packer, unpacker = (
         importers + name for name in ("Pack", "Unpack", "Old", "Packer", "Unpacker"))
-    with setting_up():
-        push(f"zips{importers}", **{pack: 77, unpack: 77})
-        cluster.ok("push", program(module_text(old, pack), f"alone/{old}.hs"))
-        push(f"zips{importers}", version="2", **{pack: 2, unpack: 2})
-        for importer, module in ((packer, pack), (unpacker, unpack)):
-            if importers == "Packages":
-                push(importer, needs=f"zips{importers}", **{importer: module})
-            elif importers == "Folder":
-                folder = program(module_text(importer, module), f"plain/{importer}.hs").parent
-        if importers == "Folder":
-            cluster.ok("push", folder)
-        job = printing(old, pack, unpack) if importers == "Job" else printing(old, packer, unpacker)
-        assert cluster.ok("eval", job) == "[2,2,2]\n"
-    assert "of two pushes" in cluster.fails(1, "eval", f"--pin={old}=1", job)
+    push(f"zips{importers}", **{pack: 77, unpack: 77})
+    cluster.ok("push", program(module_text(old, pack), f"alone/{old}.hs"))
+    push(f"zips{importers}", version="2", **{pack: 2, unpack: 2})
+    for importer, module in ((packer, pack), (unpacker, unpack)):
+        if importers == "Packages":
+            push(importer, needs=f"zips{importers}", **{importer: module})
+        elif importers == "Folder":
+            folder = program(module_text(importer, module), f"plain/{importer}.hs").parent
+    if importers == "Folder":
+        cluster.ok("push", folder)
+    job = printing(old, pack, unpack) if importers == "Job" else printing(old, packer, unpacker)
+    assert cluster.ok("eval", job) == "[2,2,2]\n"
+    assert cluster.ok("eval", f"--pin={old}=1", job) == "[77,77,77]\n"
 
 
-@known_bug("only a file that a pushed package imports directly is judged as the version that it copies")
 @pytest.mark.parametrize("importer", ["File", "Copy"])
 def test_a_copy_keeps_its_bounds_under_a_lone_file_or_another_copy(cluster, push, printing, program, importer):
     bean, brew, cup, tray = (importer + name for name in ("Bean", "Brew", "Cup", "Tray"))
-    with setting_up():
-        push(bean, **{bean: 1})
-        push(brew, needs=f"{bean} <2", **{brew: bean})
-        if importer == "File":
-            cluster.ok("push", program(module_text(tray, brew), f"alone/{tray}.hs"))
-        else:
-            cluster.ok("push", program(module_text(cup, brew), f"cups/{cup}.hs").parent)
-            cluster.ok("push", program(module_text(tray, cup), f"trays/{tray}.hs").parent)
-        push(bean, version="2", **{bean: 77})
-        assert f"{brew}.cabal:7: " in cluster.fails(1, "eval", printing(tray))
+    push(bean, **{bean: 1})
+    push(brew, needs=f"{bean} <2", **{brew: bean})
+    if importer == "File":
+        cluster.ok("push", program(module_text(tray, brew), f"alone/{tray}.hs"))
+    else:
+        cluster.ok("push", program(module_text(cup, brew), f"cups/{cup}.hs").parent)
+        cluster.ok("push", program(module_text(tray, cup), f"trays/{tray}.hs").parent)
+    push(bean, version="2", **{bean: 77})
+    assert f"{brew}.cabal:7: " in cluster.fails(1, "eval", printing(tray))
     program(module_text(brew, bean), f"{brew}.hs")
     program(module_text(cup, brew), f"{cup}.hs")
     assert f"{brew}.cabal:7: " in cluster.fails(1, "eval", printing(tray))
 
 
-@known_bug("the search for a plan does not remember that a push has failed")
-def test_a_plan_is_found_past_a_long_chain_of_releases(cluster, push, printing):
+def test_a_job_runs_past_a_long_chain_of_releases(cluster, push, printing):
     links = [f"link{i}x" for i in range(7)]
-    with setting_up():
-        push(links[0], Link0=0)
-        for version, bound in (("1", ""), ("2.1", ">=2"), ("2.2", ">=2"), ("2.3", ">=2"), ("2.4", ">=2")):
-            for i in range(1, len(links)):
-                push(links[i], version=version, needs=f"{links[i - 1]} {bound}", **{f"Link{i}": 0})
-            if version == "1":
-                push("winds", Wind=1)
-                push("ships", needs=f"{links[-1]}, winds, {links[0]} <2", Ship="Wind")
-                push(links[0], version="2", Link0=0)
-        assert cluster.ok("eval", printing("Ship")) == "[1]\n"
-        push("winds", Wind=2)
+    push(links[0], Link0=0)
+    for version, bound in (("1", ""), ("2.1", ">=2"), ("2.2", ">=2"), ("2.3", ">=2"), ("2.4", ">=2")):
+        for i in range(1, len(links)):
+            push(links[i], version=version, needs=f"{links[i - 1]} {bound}", **{f"Link{i}": 0})
+        if version == "1":
+            push("winds", Wind=1)
+            push("ships", needs=f"{links[-1]}, winds, {links[0]} <2", Ship="Wind")
+            push(links[0], version="2", Link0=0)
+    assert cluster.ok("eval", printing("Ship")) == "[1]\n"
+    push("winds", Wind=2)
     assert cluster.ok("eval", printing("Ship")) == "[2]\n"
 
 
-@known_bug("the search for a plan blames a lost re-export on every package")
-def test_a_plan_is_found_past_a_dropped_reexport(cluster, push, printing):
+def test_a_job_runs_past_a_dropped_reexport(cluster, push, printing):
     tiles = [f"tile{i}x" for i in range(5)]
-    with setting_up():
-        push("clays", Clay=1)
-        push("bricks", needs="clays", fields="reexported-modules: Clay", Brick=0)
-        push("rains", Rain=1)
-        push("roofs", needs=f"bricks, {', '.join(tiles)}, rains", Roof="Clay", Gutter="Rain")
-        push("bricks", version="2", needs="clays", Brick=0)
-        for version in "1234":
-            for tile in tiles:
-                push(tile, version=version, **{tile.title(): 0})
-        assert cluster.ok("eval", printing("Roof", "Gutter")) == "[1,1]\n"
-        push("rains", Rain=2)
+    push("clays", Clay=1)
+    push("bricks", needs="clays", fields="reexported-modules: Clay", Brick=0)
+    push("rains", Rain=1)
+    push("roofs", needs=f"bricks, {', '.join(tiles)}, rains", Roof="Clay", Gutter="Rain")
+    push("bricks", version="2", needs="clays", Brick=0)
+    for version in "1234":
+        for tile in tiles:
+            push(tile, version=version, **{tile.title(): 0})
+    assert cluster.ok("eval", printing("Roof", "Gutter")) == "[1,1]\n"
+    push("rains", Rain=2)
     assert cluster.ok("eval", printing("Roof", "Gutter")) == "[1,2]\n"

@@ -88,30 +88,30 @@ def test_what_a_package_imports_from_itself_is_not_replaced_in_silence(cluster, 
     cluster.ok("push", package("walks", "Walks", "Steps", 1, field="exposed-modules"))
     main = program("import Walks\nmain = print found\n")
     own = program(constant("Steps", 2), "Steps.hs")
+    both = program("import Walks\nimport Steps\nmain = print (found, limit)\n", "Both.hs")
     for command in COMMANDS:
-        assert f"Walks=1 imports Steps=1 of its own package, which differs from the program's own {own}" in (
-            cluster.fails(1, *command, main))
-    own.write_text(constant("Steps", 1))
-    assert cluster.ok(*COMMANDS[0], main) == "1\n"
+        assert cluster.ok(*command, main) == "1\n"
+        assert f"Walks=1 imports Steps=1, which clashes with the program's own {own}" in (
+            cluster.fails(1, *command, both))
     own.unlink()
 
+    assert cluster.ok("push", program(constant("Steps", 4), "alone/Steps.hs")) == "Steps=2\n"
+    assert cluster.ok(*COMMANDS[0], both) == "(4,4)\n"
     cluster.ok("push", package("climbs", "Climbs", "Steps", 3, field="exposed-modules"))
     for command in COMMANDS:
-        assert "Steps=2 was pushed with a package that lacks Walks" in cluster.fails(1, *command, main)
+        assert cluster.ok(*command, main) == "4\n"
         assert cluster.ok(*command, "--pin=Walks=1", main) == "1\n"
-        assert cluster.ok(*command, "--pin=Steps=2", main) == "3\n"
-    cluster.ok("push", program(constant("Steps", 4), "alone/Steps.hs"))
-    assert cluster.ok(*COMMANDS[0], main) == "4\n"
+        assert "two pushes with a module Steps" in cluster.fails(1, *command, "--pin=Steps=3", main)
 
 
 @pytest.mark.parametrize("name, meant", [("Depended", "Depended=1"), ("Numeric", "the library's Numeric")])
-def test_nor_is_what_it_imports_from_elsewhere(cluster, program, name, meant):
+def test_a_file_does_not_replace_what_a_package_imports_from_elsewhere(cluster, program, name, meant):
     cluster.ok("push", program(constant("Depended", 1), "alone/Depended.hs"))
     program(f"module Beside{name} where\n", f"p/Beside{name}.hs")
     cluster.ok("push", program(f"module Uses{name} where\nimport {name}\n", f"p/Uses{name}.hs").parent)
     program(constant(name, 2), f"{name}.hs")
-    main = program(f"import Uses{name}\nmain = print 1\n")
-    assert f"imports {meant}, which differs" in cluster.fails(1, *COMMANDS[0], main)
+    main = program(f"import Uses{name}\nimport {name}\nmain = print 1\n")
+    assert f"imports {meant}, which clashes" in cluster.fails(1, *COMMANDS[0], main)
 
 
 def test_a_plain_folder_gives_every_module_under_it(cluster, program, tmp_path):

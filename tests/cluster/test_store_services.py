@@ -100,7 +100,7 @@ def test_prunes_do_not_stop_each_other(make_cluster, program):
 
 
 @pytest.mark.parametrize("command", ["run", "eval"])
-def test_a_file_comes_before_a_module_that_only_a_pushed_one_imports(cluster, program, tmp_path, command):
+def test_a_file_comes_before_a_pushed_module_only_for_the_programs_own_imports(cluster, program, tmp_path, command):
     top, middle, base, extra = (f"{name}Of{command}" for name in ("Top", "Middle", "Base", "Extra"))
 
     def module(folder, name, *imports):
@@ -113,14 +113,14 @@ def test_a_file_comes_before_a_module_that_only_a_pushed_one_imports(cluster, pr
     main = program(f"import {top}\nmain = putStr origin\n", "beside/Main.hs")
     module("far", base)
     far = ["-i", tmp_path / "far"]
-    assert cluster.ok(command, *far, main) == "pushed pushed far "
+    program("this is no module", f"beside/{middle}.hs")
+    assert cluster.ok(command, *far, main) == "pushed pushed pushed "
+    module("beside", middle, base)
+    module("beside", top, middle)
+    assert cluster.ok(command, *far, main) == "beside beside far "
     module("beside", base, extra)
-    assert cluster.ok(command, *far, main) == "pushed pushed beside pushed "
+    assert cluster.ok(command, *far, main) == "beside beside beside pushed "
     assert cluster.ok(command, f"--pin={top}=1", main) == "pushed pushed pushed "
-    # Nothing imports the base any more, so its file is not read.
-    module("beside", middle)
-    program("this is no module", f"beside/{base}.hs")
-    assert cluster.ok(command, main) == "pushed beside "
 
 
 def test_the_age_of_a_job_with_one_clocks_stamp_counts_from_the_first_prune(make_cluster):

@@ -22,11 +22,6 @@ std::string key_in_package(const std::string& name, uint64_t version) {
   return key_of(Kind::kModule, Hash::of(name), package_suffix(version).view());
 }
 
-std::string describe(const Source& source) {
-  if (source.version() == 0) return fmt::format("the library's {}", source.module());
-  return fmt::format("{}={}", source.module(), source.version());
-}
-
 // The record that publishes this one, if that has been written. A lone module publishes itself.
 std::optional<Record> ModuleRecords::last_of_package(const Record& summary) {
   if (!summary.key().ends_with(package_suffix(summary.rank()).view())) return summary;
@@ -76,7 +71,6 @@ Record ModuleRecords::summary_of(const std::string& name, uint64_t version) {
   std::vector<Record> versions = written_versions(name);
   std::erase_if(versions, [&](const Record& summary) { return summary.rank() != version; });
   if (const std::optional<Record> found = first_published(versions)) return *found;
-  if (!newest(name)) reject("{} is pinned, but no such module has been pushed", name);
   reject("module {} has no version {}", name, version);
 }
 
@@ -113,7 +107,7 @@ void ModuleRecords::index_endings() {
                                        : ledger_.scan(prefix_of(Kind::kModule))) {
     if (kind_of(summary.key()) != Kind::kModule || indexed_.contains(folder_of(summary.key()))) continue;
     const std::string name = load(summary).version().module();
-    if (const size_t mark = name.find_last_of(":/"); mark != std::string::npos)
+    if (const size_t mark = name.rfind('/'); mark != std::string::npos)
       names_by_ending_[name.substr(mark)].insert(name);
     indexed_.insert(folder_of(summary.key()));
   }
@@ -121,14 +115,11 @@ void ModuleRecords::index_endings() {
   indexed_to_.set_position(end);
 }
 
-std::vector<ModuleRecord> ModuleRecords::newest_ending_with(const std::string& ending) {
+std::vector<std::string> ModuleRecords::seals_ending_with(const std::string& ending) {
   index_endings();
-  std::vector<ModuleRecord> found;
-  if (!names_by_ending_.contains(ending)) return found;
-  for (const std::string& name : names_by_ending_.at(ending)) {
-    if (std::optional<ModuleRecord> module = newest(name)) found.push_back(std::move(*module));
-  }
-  return found;
+  const auto found = names_by_ending_.find(ending);
+  if (found == names_by_ending_.end()) return {};
+  return {found->second.begin(), found->second.end()};
 }
 
 }  // namespace lazuli::store

@@ -3,11 +3,7 @@
 //
 // A version is a write-once record of one text, ranked by its number. The versions of one push count only
 // once the last of them has been written, after the others.
-//
-// Note [Seals]
-// A Cabal package is known by its owner and its name. Each push of it ends with a seal: a version, with no
-// text, of the name `ada/routes`, which no module can have. It is numbered and decided as the modules are. So
-// any two pushes of a package share a name, whatever their modules, and their numbers give their order.
+// A package's last is its seal: see Note [Seals].
 #pragma once
 
 #include <map>
@@ -17,19 +13,13 @@
 #include <tuple>
 #include <vector>
 
+#include "packages/manifest.h"
 #include "store/records/ledger.h"
 
 namespace lazuli::store {
 
 // Of the record of a version that was pushed with other modules.
 std::string key_in_package(const std::string& name, uint64_t version);
-
-inline std::string seal_of(const std::string& owner, const std::string& package) {
-  return owner + "/" + package;
-}
-inline bool is_seal(std::string_view name) { return name.find('/') != std::string_view::npos; }
-
-std::string describe(const Source& source);
 
 class ModuleRecords {
  public:
@@ -38,8 +28,8 @@ class ModuleRecords {
   ModuleRecord load(const Record& summary);
   ModuleRecord load(const std::string& name, uint64_t version);
   std::optional<ModuleRecord> newest(const std::string& name);
-  // Of each hidden module or seal that ends so, such as with `:Config` or `/routes`.
-  std::vector<ModuleRecord> newest_ending_with(const std::string& ending);
+  // The names of the seals that may end so, such as with `/routes`.
+  std::vector<std::string> seals_ending_with(const std::string& ending);
 
   Record summary_of(const std::string& name, uint64_t version);
   // Summaries, newest first, also those of packages that are not whole.

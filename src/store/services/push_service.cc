@@ -3,14 +3,15 @@
 #include <map>
 #include <set>
 
-#include "store/library_names.h"
-#include "store/services/build_depends.h"
+#include "packages/bounds.h"
+#include "packages/library_names.h"
 #include "store/services/user_records.h"
-#include "store/services/version_bounds.h"
 #include "store/services/version_floor.h"
 
 namespace lazuli::store {
 namespace {
+
+using packages::is_seal;
 
 constexpr uint64_t kEnded = 1;
 constexpr const char* kNoContent = "withdrawn";
@@ -67,8 +68,8 @@ ModuleVersions imports_of(const Source& source, const Program& program) {
 // For the push's own sources, with which the program begins, and then for its seal. `common` has what their
 // versions share.
 std::vector<ModuleRecord> records_of(Program program, const Push& push, const ModuleVersion& common) {
-  CabalFile meaning = push.cabal();
-  for (VersionBound& bound : *meaning.mutable_bounds()) bound.clear_place();
+  packages::CabalFile meaning = push.cabal();
+  for (packages::VersionBound& bound : *meaning.mutable_bounds()) bound.clear_place();
   std::string contents = bytes_of(Hash::of(common.owner())) + bytes_of(Hash::of(meaning.SerializeAsString()));
   for (const Source& source : program.sources())
     contents += bytes_of(Hash::of(source.text())) + bytes_of(question_of(source.module(), source.version()));
@@ -76,7 +77,7 @@ std::vector<ModuleRecord> records_of(Program program, const Push& push, const Mo
   std::vector<Source> sources(program.sources().begin(), program.sources().begin() + push.sources_size());
   if (!push.cabal().name().empty()) {
     Source& seal = sources.emplace_back();
-    seal.set_module(seal_of(common.owner(), push.cabal().name()));
+    seal.set_module(packages::seal_of(common.owner(), push.cabal().name()));
     seal.set_version(common.version());
   }
   std::vector<ModuleRecord> modules;
@@ -121,10 +122,8 @@ Program with_importer_of_all(const Program& program, const Push& package) {
 
 }  // namespace
 
-// The second step takes the imports that the first found, so that all its tries have one content.
 Task<Program> PushService::check(const Asker& asker, const Push& request) {
-  Prepare prepare;
-  Program& program = *prepare.mutable_program();
+  Program program;
   *program.mutable_sources() = request.sources();
   std::set<std::string> names;
   for (Source& source : *program.mutable_sources()) {
@@ -132,7 +131,7 @@ Task<Program> PushService::check(const Asker& asker, const Push& request) {
     if (name.empty() || name == "Main") reject("a pushed module needs a header, and a name other than Main");
     if (name.find('=') != std::string::npos || is_seal(name)) reject("{} is not a module's name", name);
     const bool is_in_library = code_.compiler().in_library(name);
-    if (is_retirement(source)) {
+    if (source.text() == packages::retirement_text(name)) {
       co_await modules_.catch_up();
       if (!is_in_library || !modules_.records().newest(name))
         reject("{} is not both in the library and pushed", name);
@@ -146,18 +145,8 @@ Task<Program> PushService::check(const Asker& asker, const Push& request) {
   check_limits(program);
   if (request.cabal().ByteSizeLong() * names.size() > kMaxSourceBytes)
     refuse("the Cabal file's lists are too long");
-  require_readable_bounds(request.cabal());
-  if (request.version() == 0) {
-    co_await modules_.catch_up();
-    co_await modules_.resolve(prepare);
-    check_imports_of_push(modules_.records(), code_.compiler(), asker.user, request, program);
-  } else if (!request.imports().empty()) {
-    co_await modules_.catch_up();
-    for (const ModuleVersion& import : request.imports()) {
-      *program.add_sources() = modules_.records().load(import.module(), import.version()).source();
-      check_limits(program);
-    }
-  }
+  packages::require_readable_bounds(request.cabal());
+  co_await modules_.supply(program, request.imports());
   const Program checked = names.size() == 1 ? program : with_importer_of_all(program, request);
   co_await code_.compile(checked, Compiler::Goal::kCheckModule, asker);
   co_return program;
@@ -170,19 +159,33 @@ Task<View> PushService::read_number(const std::string& name, uint64_t number) {
   co_return view;
 }
 
-Task<Reply> PushService::reserve(const std::vector<ModuleRecord>& modules) {
+// Once the numbers below this one are decided, no other push can come between it and the one that it follows.
+Task<> PushService::require_no_rival(std::string name, uint64_t followed, uint64_t number,
+                                     std::string content) {
+  for (uint64_t between = followed + 1; between < number; ++between) {
+    const Question question{question_of(name, between)};
+    const std::optional<std::string> decided = co_await decider_.decide(question, kNoContent);
+    if (decided != kNoContent && decided != content)
+      unavailable("another push of the package has not ended: repeat the command, or push its folder");
+  }
+}
+
+Task<Reply> PushService::reserve(const std::vector<ModuleRecord>& modules,
+                                 const ModuleService::Lock& follows) {
   co_await modules_.catch_up();
   const uint64_t floor = co_await version_floor(ledger_, quorum_);
+  for (const ModuleVersion& followed : follows) {
+    const std::optional<ModuleRecord> newest = modules_.records().newest(followed.module());
+    if (newest && newest->version().version() > followed.version()) co_return Reply();
+  }
   std::vector<uint64_t> lowest;
   std::vector<ModuleRecord> unchanged;
   for (const ModuleRecord& module : modules) {
     const std::string& name = module.version().module();
     const ModuleRecord newest = modules_.records().newest(name).value_or(ModuleRecord());
     lowest.push_back(std::max(newest.version().version(), floor) + 1);
-    // Pushing the newest version again makes no new one, unless an earlier push may yet land above it, or a
-    // hidden module may have taken its place.
+    // Pushing the newest version again makes no new one, unless an earlier push may yet land above it.
     if (content_of(newest) == content_of(module) &&
-        !PackageRules(modules_.records()).possible_heir(newest, name) &&
         (co_await read_number(name, lowest.back())).records.empty())
       unchanged.push_back(newest);
   }
@@ -209,6 +212,11 @@ Task<Reply> PushService::reserve(const std::vector<ModuleRecord>& modules) {
       co_await decider_.decide(skipped, kNoContent);
     }
     co_await quorum_.write(make_record(key_of(Kind::kPromise, question_of(name, number)), 0, {}));
+  }
+  if (!follows.empty()) {
+    const ModuleVersion& last = *follows.rbegin();
+    co_await require_no_rival(last.module(), std::max(last.version(), floor), number,
+                              content_of(modules.back()));
   }
   reply.set_next_number(number);
   co_return reply;
@@ -245,15 +253,7 @@ Task<Reply> PushService::push(const net::Identity& identity, Asker asker, const 
   common.set_owner(asker.user);
   common.set_pushed_unix_ms(clock_.unix_ms());
   const std::vector<ModuleRecord> modules = records_of(program, request, common);
-  if (request.version() == 0) {
-    Reply reply = co_await reserve(modules);
-    for (int i = request.sources_size(); reply.next_number() != 0 && i < program.sources_size(); ++i) {
-      ModuleVersion& import = *reply.add_modules();
-      import.set_module(program.sources(i).module());
-      import.set_version(program.sources(i).version());
-    }
-    co_return reply;
-  }
+  if (request.version() == 0) co_return co_await reserve(modules, request.follows());
   co_return co_await publish(identity, modules);
 }
 

@@ -29,8 +29,8 @@ class PushService {
         modules_(modules),
         clock_(std::move(clock)) {}
 
-  // The reply has the versions if they are published. Otherwise the first step's has `next_number` and the
-  // imports, and the second's has nothing.
+  // The reply has the versions if they are published. Otherwise the first step's may have `next_number`. If
+  // it has neither, another push came first, and the client begins again.
   Task<Reply> push(const net::Identity& identity, Asker asker, const Push& request);
   // Every push of the user that was admitted before the call has then landed, or never will.
   Task<> end_pushes(std::string user);
@@ -38,7 +38,8 @@ class PushService {
  private:
   Task<Program> check(const Asker& asker, const Push& request);
   Task<View> read_number(const std::string& name, uint64_t number);
-  Task<Reply> reserve(const std::vector<ModuleRecord>& modules);
+  Task<Reply> reserve(const std::vector<ModuleRecord>& modules, const ModuleService::Lock& follows);
+  Task<> require_no_rival(std::string name, uint64_t followed, uint64_t number, std::string content);
   Task<Reply> publish(const net::Identity& identity, const std::vector<ModuleRecord>& modules);
   // Proposes the content for the module's number, and publishes the module if its own was decided.
   Task<bool> conclude(const ModuleRecord& module, std::string content);

@@ -33,20 +33,8 @@ Task<> require_unannounced(Quorum& quorum, Hash id, const JobRecord& job) {
 
 }  // namespace
 
-Task<Reply> SubmitService::resolve(Prepare& request) {
-  Program& program = *request.mutable_program();
-  check_limits(program);
-  const int own_sources = program.sources_size();
-  Reply reply;
-  for (std::string& name : co_await modules_.resolve(request)) reply.add_wanted(std::move(name));
-  if (!reply.wanted().empty()) co_return reply;
-  reply.mutable_pushed_sources()->Assign(program.sources().begin() + own_sources, program.sources().end());
-  co_return reply;
-}
-
 Task<Reply> SubmitService::prepare(Asker asker, Prepare& request) {
-  Reply reply = co_await resolve(request);
-  if (!reply.wanted().empty()) co_return reply;
+  Reply reply = co_await modules_.supply(*request.mutable_program(), request.lock());
   const Program& program = request.program();
   const bool cached = code_.is_cached(program);
   // A refusal should not wait for a compilation.
@@ -225,7 +213,7 @@ Task<> SubmitService::require_same_work(Hash id, const JobRecord& job, Commit re
   *repeat.mutable_data() = job.data();
   if (has_same_files && job.content() == content_of(job.user(), repeat).view()) co_return;
   if (!has_newer_code) refuse_other_work(id);
-  // The client did not find the job, so it sent the files and the input that the newer code needs.
+  // The client did not find the job, so it sent the input that the newer code needs.
   throw StoreError(StoreError::Kind::kUnknown, "an earlier try has just made the job, with older modules");
 }
 

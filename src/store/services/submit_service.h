@@ -42,9 +42,6 @@ class SubmitService {
         data_(data),
         clock_(clock) {}
 
-  // Appends the pushed modules that the program needs, and returns them, unless the client must look for
-  // files first.
-  Task<Reply> resolve(Prepare& request);
   Task<Reply> prepare(Asker asker, Prepare& request);
   Task<> put_input(const net::Identity& identity, PutChunk& request);
   // The request has passed check_limits.

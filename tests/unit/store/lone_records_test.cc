@@ -65,11 +65,10 @@ TEST_F(LoneVersion, OneThatWasGotStays) {
 }
 
 TEST_F(LoneVersion, OneThatWasImportedStays) {
-  Request request;
-  Program& program = *request.mutable_resolve()->mutable_program() = Toy().submission().program;
+  Program program = Toy().submission().program;
   program.mutable_sources(0)->add_imports("Lib");
   expect_lasting([&](const World::User& user) {
-    return world.run(user, user.session->ask(request)).pushed_sources(0).text();
+    return world.run(user, user.session->resolve(program, {})).sources(1).text();
   });
 }
 

@@ -1,12 +1,15 @@
 // Packages that are pushed again and again, at once, late, or by an earlier release.
+#include <absl/strings/str_join.h>
 #include <gmock/gmock.h>
 
-#include "store/library_names.h"
+#include "packages/library_names.h"
 #include "store/services/module_records.h"
 #include "unit/store/data_world.h"
 
 namespace lazuli::store {
 namespace {
+
+using packages::CabalFile;
 
 uint64_t reads_of(World& world) {
   uint64_t sum = 0;
@@ -30,7 +33,7 @@ TEST(Packages, AnImportReadsAFewRecordsForEachModuleHoweverOftenItWasPushed) {
   world.network.run_for(10s);
 
   const uint64_t before = reads_of(world);
-  const Program resolved = world.run(world.admin(), session.resolve(program, {}, nullptr));
+  const Program resolved = world.run(world.admin(), session.resolve(program, {}));
   EXPECT_LT(reads_of(world) - before, 15 * kModules);
   ASSERT_EQ(resolved.sources_size(), kModules + 1);
   for (int i = 1; i < resolved.sources_size(); ++i)
@@ -63,16 +66,16 @@ uint64_t reads_for_chain(World& world, const CabalFile& needs, int rounds) {
   program.mutable_sources(0)->add_imports(name(kChain - 1));
 
   const uint64_t before = reads_of(world);
-  EXPECT_EQ(world.run(world.admin(), session.resolve(program, {}, nullptr)).sources_size(), kChain + 1);
+  EXPECT_EQ(world.run(world.admin(), session.resolve(program, {})).sources_size(), kChain + 1);
   return reads_of(world) - before;
 }
 
-TEST(Packages, ThePlansOfModulesThatWerePushedOneByOneShareTheirReads) {
+TEST(Packages, ModulesThatWerePushedOneByOneAreReadAsOnePush) {
   World world;
   EXPECT_LT(reads_for_chain(world, {}, 1), 50 * kChain);
 }
 
-TEST(Packages, PlansShareWhichOfTwoNamesakesAPushMeans) {
+TEST(Packages, ANeedOfANameThatTwoUsersHaveAddsFewReads) {
   DataWorld world{1, 0};
   for (const World::User& user : {world.admin(), world.connect(world.add_user("carol"))}) {
     Program package;
@@ -126,7 +129,18 @@ class NamedPackages : public testing::Test {
   std::string importing(const std::string& module, const Versions& pins = {}) {
     Program program = Toy{}.submission().program;
     program.mutable_sources(0)->add_imports(module);
-    return exit_of([&] { world.run(world.admin(), world.admin().session->resolve(program, pins, nullptr)); });
+    return exit_of([&] { world.run(world.admin(), world.admin().session->resolve(program, pins)); });
+  }
+  // Or else the refusal.
+  std::string versions_for(const std::vector<std::string>& imports, const Versions& pins = {}) {
+    Program program = Toy{}.submission().program;
+    program.mutable_sources(0)->mutable_imports()->Assign(imports.begin(), imports.end());
+    const std::string exit =
+        exit_of([&] { program = world.run(world.admin(), world.admin().session->resolve(program, pins)); });
+    std::vector<std::string> versions;
+    for (int i = 1; i < program.sources_size(); ++i)
+      versions.push_back(fmt::format("{}={}", program.sources(i).module(), program.sources(i).version()));
+    return exit == "0" ? absl::StrJoin(versions, " ") : exit;
   }
 
   DataWorld world{1, 0};
@@ -162,21 +176,6 @@ TEST_F(NamedPackages, APushThatWasGivenUpDoesNotLandOverALaterOneOfOtherModules)
   EXPECT_THAT(importing("A", {{"A", 1}}), HasSubstr("no such module"));
 }
 
-TEST_F(NamedPackages, AnOldModuleThatItsOwnerMayHaveHiddenIsRefusedUntilItIsPushedAgain) {
-  plant_push({"A"}, 1);
-  plant_push({"B"}, 1);
-  plant_push({"C"}, 1, "ada");
-  EXPECT_EQ(importing("A"), "0");
-  push("p", {"p:A", "p:C", "P"});
-  plant_push({"Q", "q:B"}, 1);
-  for (const char* name : {"A", "B"}) {
-    EXPECT_THAT(importing(name), HasSubstr("cannot tell"));
-    EXPECT_EQ(importing(name, {{name, 1}}), "0");
-    push("", {name});
-  }
-  for (const char* name : {"A", "B", "C", "Q"}) EXPECT_EQ(importing(name), "0");
-}
-
 TEST_F(NamedPackages, AnOldRecordHasTheNameInItsHiddenModules) {
   plant_push({"A", "p:Inner"}, 5);
   EXPECT_EQ(importing("A"), "0");
@@ -184,30 +183,30 @@ TEST_F(NamedPackages, AnOldRecordHasTheNameInItsHiddenModules) {
   EXPECT_THAT(importing("A"), HasSubstr("is stale"));
 }
 
-TEST_F(NamedPackages, AnOldModuleIsStaleOnceANamedPushHasItsSiblingWithoutIt) {
+TEST_F(NamedPackages, AnOldPushIsNotMixedWithANamedOneThatHasItsSibling) {
   plant_push({"Kept", "Dropped"}, 1);
-  plant_push({"Other", "Unrelated"}, 1);
   push("p", {"Kept"});
-  EXPECT_THAT(importing("Dropped"), HasSubstr("is stale"));
-  EXPECT_EQ(importing("Dropped", {{"Dropped", 1}}), "0");
-  EXPECT_EQ(importing("Other"), "0");
+  push("", {"User"}, "Kept");
+  EXPECT_EQ(versions_for({"Dropped"}), "Dropped=1");
+  EXPECT_THAT(versions_for({"Dropped", "User"}), HasSubstr("two pushes with a module Kept"));
   push("q", {"Dropped"});
-  EXPECT_EQ(importing("Dropped"), "0");
+  EXPECT_EQ(versions_for({"Dropped", "User"}), "Dropped=2 User=1 Kept=2");
 }
 
-TEST_F(NamedPackages, APushDoesNotGuessWhichOfTwoOldPackagesItNeeds) {
+TEST_F(NamedPackages, AnImportDoesNotMoveToAnotherOldPackage) {
   plant_push({"Globe", "Datum"}, 1);
   push("charts", {"Chart"}, "Datum");
   plant_push({"Survey", "Datum"}, 2);
-  EXPECT_THAT(exit_of([&] { push("charts", {"Chart"}, "Datum"); }), HasSubstr("cannot tell"));
+  EXPECT_THAT(importing("Chart"), HasSubstr("add --pin Chart=1"));
+  EXPECT_EQ(versions_for({"Chart"}, {{"Chart", 1}}), "Chart=1 Datum=1");
 }
 
 // The toy library has only this one module.
 TEST_F(NamedPackages, TheLibraryDoesNotReplaceAPackagesOwnModuleOnceThatIsRetired) {
   plant_push({"Dice", "Prelude"}, 1);
-  world.run(world.admin(), push_one(*world.admin().session, retirement_of("Prelude"), ""));
-  EXPECT_THAT(importing("Dice"), HasSubstr("the library has since gained"));
-  EXPECT_EQ(importing("Dice", {{"Prelude", 1}}), "0");
+  world.run(world.admin(),
+            push_one(*world.admin().session, source_of("Prelude", packages::retirement_text("Prelude")), ""));
+  EXPECT_EQ(versions_for({"Dice"}), "Dice=1 Prelude=1");
 }
 
 }  // namespace

@@ -56,11 +56,10 @@ class AfterLostContact : public testing::Test {
     submission.program.mutable_sources(0)->add_imports("Lib");
     submission.data = data;
     submission.versions = pins;
-    submission.find_modules = [this](const std::vector<std::string>& names, Program& program) {
-      for (const std::string& name : names) {
-        if (files.contains(name)) *program.add_sources() = source_of(name, files.at(name));
-      }
-    };
+    for (const auto& [name, text] : files) {
+      submission.program.mutable_sources(0)->add_imports(name);
+      *submission.program.add_sources() = source_of(name, text);
+    }
     return world.run(world.admin(), world.admin().session->submit(submission, ""));
   }
   void expect_other_work(const Toy& toy) {
@@ -197,7 +196,6 @@ TEST(Repeats, AFileThatHidesAModuleOfTheLibraryIsOtherCode) {
 }
 
 TEST_F(AfterLostContact, NorAfterItsDataWasDeleted) {
-  push("two", "Own");
   files["Own"] = "mine";
   const std::string key = lose_contact_at('J', {.text = "input"});
   const Hash job = submit({.text = "input", .key = key});
@@ -211,9 +209,9 @@ TEST_F(AfterLostContact, NorAfterItsDataWasDeleted) {
   EXPECT_EQ(submit({.text = "input", .key = key}), job);
 }
 
-TEST_F(AfterLostContact, APushMayChangeWhichFilesAndInputTheProgramUses) {
-  push("two", "Own");
-  files = {{"Own", "mine"}, {"Other", "also mine"}};
+TEST_F(AfterLostContact, APushMayChangeWhichModulesAndInputTheProgramUses) {
+  push("two", "First");
+  files = {{"Own", "mine"}};
   Toy toy{.input = "unread"};
   toy.key = lose_contact_at('J', toy);
   push("input", "Other");

@@ -5,9 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "store/job.pb.h"
-
-namespace lazuli::store {
+namespace lazuli::packages {
 
 // If so, no release has let it be pushed.
 bool was_always_in_library(std::string_view module);
@@ -16,10 +14,7 @@ bool was_always_in_library(std::string_view module);
 std::string_view home_package(std::string_view module);
 bool is_home_package(std::string_view package);
 
-// The version that retires a module.
-Source retirement_of(const std::string& module);
-inline bool is_retirement(const Source& source) {
-  return source.text() == retirement_of(source.module()).text();
-}
+// Of the version that retires a module.
+std::string retirement_text(const std::string& module);
 
-}  // namespace lazuli::store
+}  // namespace lazuli::packages

@@ -1,11 +1,12 @@
-#include "store/library_names.h"
+#include "packages/library_names.h"
 
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <array>
+#include <vector>
 
-namespace lazuli::store {
+namespace lazuli::packages {
 namespace {
 
 // With the starts of their modules' names. The first that fits counts, and all others are of `base`.
@@ -83,12 +84,8 @@ bool was_always_in_library(std::string_view module) {
   return std::ranges::count(kFirstRelease, module) > 0;
 }
 
-Source retirement_of(const std::string& module) {
-  Source source;
-  source.set_module(module);
-  source.set_file_name("<retired>");
-  source.set_text("-- Retired: this name now means the library's module.\nmodule " + module + " () where\n");
-  return source;
+std::string retirement_text(const std::string& module) {
+  return "-- Retired: this name now means the library's module.\nmodule " + module + " () where\n";
 }
 
-}  // namespace lazuli::store
+}  // namespace lazuli::packages

@@ -1,0 +1,1 @@
+lazuli_component(packages lazuli_base lazuli_syntax)
