@@ -23,6 +23,23 @@ constexpr const char* kFooter = R"(Examples:
 Exit codes: 0 done; 1 the program or job failed; 2 wrong usage; 69 refused or unavailable;
 75 contact was lost while submitting.)";
 
+std::string refuse_url(const std::string& path) {
+  const size_t scheme_end = path.find("://");
+  if (scheme_end == std::string::npos || path.find('/') < scheme_end) return "";
+  return path + " is a URL, and this takes a path on this machine";
+}
+
+// The system would take s3://bucket for a relative path, and a folder named "s3:" would be made.
+void refuse_urls_as_paths(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string value = option->nonpositional() ? option->get_type_name() : option->get_name();
+    // Unlike a check, a transformation comes before the option's own, which may make the path absolute.
+    if (value.starts_with("DIR") || value.starts_with("FILE") || value.starts_with("PATH"))
+      option->transform(CLI::Validator(refuse_url, ""));
+  }
+  for (CLI::App* inner : command.get_subcommands({})) refuse_urls_as_paths(*inner);
+}
+
 void add_commands(CLI::App& app, const Arguments& arguments) {
   app.set_version_flag("--version", "lazuli " LAZULI_VERSION);
   app.require_subcommand(0, 1);
@@ -41,6 +58,7 @@ void add_commands(CLI::App& app, const Arguments& arguments) {
   add_user_commands(app);
   add_backup_commands(app);
   add_completion_command(app);
+  refuse_urls_as_paths(app);
   app.footer(kFooter);
 }
 
