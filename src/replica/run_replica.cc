@@ -9,6 +9,7 @@
 #include "replica/pulse.h"
 #include "store/records/folder.h"
 #include "store/records/sqlite_disk.h"
+#include "store/records/sqlite_files.h"
 #include "store/replica.h"
 
 namespace lazuli::replica {
@@ -83,6 +84,8 @@ void serve(const ReplicaOptions& options, Descriptor& claim, bool& announced) {
 
 void run_replica(const ReplicaOptions& options) {
   Descriptor claim = store::claim_folder(options.data_dir);
+  if (store::does_log_index_keep_room() == false)
+    throw Error("this build of SQLite frees its log's index, so a replica could not start on a full disk");
   bool announced = false;
   while (!net::StopSignals::is_raised()) serve(options, claim, announced);
 }

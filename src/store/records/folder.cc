@@ -1,7 +1,12 @@
 #include "store/records/folder.h"
 
 #include <fcntl.h>
+#include <mntent.h>
 #include <sys/file.h>
+
+#include <algorithm>
+#include <climits>
+#include <memory>
 
 #include "store/records/disk.h"
 
@@ -9,9 +14,41 @@ namespace lazuli::store {
 
 namespace fs = std::filesystem;
 
-Descriptor claim_folder(const fs::path& folder) {
+namespace {
+
+// The type of the innermost mount around the folder, or "" if the table cannot be read.
+std::string file_system_of(const fs::path& folder, const fs::path& mounts) {
+  const std::unique_ptr<FILE, decltype(&endmntent)> table(setmntent(mounts.c_str(), "re"), &endmntent);
+  std::string type;
+  size_t longest = 0;
+  std::array<char, size_t{3} * PATH_MAX> line{};
+  for (mntent entry{}; table && getmntent_r(table.get(), &entry, line.data(), line.size()) != nullptr;) {
+    const fs::path point = entry.mnt_dir;
+    if (std::ranges::mismatch(point, folder).in1 != point.end() || point.native().size() < longest) continue;
+    longest = point.native().size();
+    type = entry.mnt_type;
+  }
+  return type;
+}
+
+bool is_on_network(std::string_view type) {
+  constexpr auto kTypes = std::to_array<std::string_view>(
+      {"afs",   "beegfs",    "ceph",    "ceph-fuse", "cifs", "coda",          "daos",  "gcsfuse", "gfs2",
+       "gpfs",  "glusterfs", "juicefs", "lustre",    "mfs",  "mountpoint-s3", "nfs",   "nfs4",    "ocfs2",
+       "panfs", "pvfs2",     "rclone",  "s3fs",      "smb3", "smbfs",         "sshfs", "wekafs"});
+  if (constexpr std::string_view kFuse = "fuse."; type.starts_with(kFuse)) type.remove_prefix(kFuse.size());
+  return std::ranges::count(kTypes, type) > 0;
+}
+
+}  // namespace
+
+Descriptor claim_folder(const fs::path& folder, const fs::path& mounts) {
   Descriptor claim(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (claim.get() < 0) throw Error("cannot open {}: {}", folder.string(), system_reason());
+  if (const std::string type = file_system_of(canonical(folder), mounts); is_on_network(type)) {
+    throw Error("{} is on a network file system ({}), where a replica could lose data: use a local disk",
+                folder.string(), type);
+  }
   if (flock(claim.get(), LOCK_EX | LOCK_NB) != 0) throw Error("another replica is using {}", folder.string());
   // SQLite syncs the folder, but not the entries that lead to it, of which any may be new.
   for (fs::path above = canonical(folder); above.has_relative_path();) {

@@ -15,8 +15,9 @@ inline constexpr std::array<std::string_view, 3> kSuffixes = {"-shm", "-wal", ""
 inline constexpr std::string_view kSalvagingName = "salvaging";
 
 // Keeps every other process out while the result lives. Two replicas in one folder would count one copy
-// twice.
-Descriptor claim_folder(const std::filesystem::path& folder);
+// twice. It refuses a folder on a network file system, where neither that lock nor SQLite's log is safe.
+Descriptor claim_folder(const std::filesystem::path& folder,
+                        const std::filesystem::path& mounts = "/proc/self/mounts");
 
 // See Note [Epochs].
 inline std::filesystem::path companion_of(const std::filesystem::path& database) {

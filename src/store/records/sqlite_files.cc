@@ -9,15 +9,20 @@
 
 #include <cerrno>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <string>
 
 #include "base/descriptor.h"
+#include "base/error.h"
+#include "base/file.h"
+#include "base/temporary_folder.h"
 #include "base/time.h"
 
 namespace lazuli::store {
 namespace {
 
+constexpr int kVersionWithSystemCalls = 3;
 constexpr int kMaxTries = 16;
 // A drive may take seconds over each read of a bad sector.
 constexpr Duration kPatience = 1s;
@@ -78,11 +83,35 @@ const char* replica_vfs() {
     static sqlite3_vfs vfs = *usual_vfs();
     vfs.zName = "lazuli";
     vfs.xOpen = &open_patiently;
-    vfs.xSetSystemCall(&vfs, "ftruncate", reinterpret_cast<sqlite3_syscall_ptr>(&truncate_or_clear));
-    sqlite3_vfs_register(&vfs, 0);
+    const auto replacement = reinterpret_cast<sqlite3_syscall_ptr>(&truncate_or_clear);
+    if (vfs.iVersion < kVersionWithSystemCalls || vfs.xSetSystemCall == nullptr ||
+        vfs.xSetSystemCall(&vfs, "ftruncate", replacement) != SQLITE_OK ||
+        sqlite3_vfs_register(&vfs, 0) != SQLITE_OK) {
+      throw Error("SQLite {} does not let a replica adapt its use of files", sqlite3_libversion());
+    }
     return vfs.zName;
   }();
   return name;
+}
+
+std::optional<bool> does_log_index_keep_room() {
+  constexpr size_t kIndexBytes = 64 << 10;  // Twice what SQLite would make.
+  const char* const vfs = replica_vfs();
+  try {
+    const TemporaryFolder folder(std::filesystem::temp_directory_path() / "lazuli-sqlite-");
+    const std::string name = absolute(folder.path() / "trial.db").string();
+    replace_file(name + "-shm", std::string(kIndexBytes, '\0'));
+    sqlite3* opened = nullptr;
+    sqlite3_open_v2(name.c_str(), &opened, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE, vfs);
+    const std::unique_ptr<sqlite3, decltype(&sqlite3_close)> database(opened, &sqlite3_close);
+    if (sqlite3_exec(opened, "PRAGMA synchronous = OFF; PRAGMA journal_mode = WAL; PRAGMA user_version",
+                     nullptr, nullptr, nullptr) != SQLITE_OK) {
+      return std::nullopt;
+    }
+    return std::filesystem::file_size(name + "-shm") == kIndexBytes;
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
 }
 
 void make_log_index(const std::filesystem::path& database) {

@@ -6,11 +6,16 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 namespace lazuli::store {
 
 // Returns its name, for sqlite3_open_v2. Any thread.
 const char* replica_vfs();
+
+// The second change rests on how SQLite works inside, which may change. This tries it on a temporary
+// database, and returns nothing if none can be made.
+std::optional<bool> does_log_index_keep_room();
 
 // SQLite writes the log's index through a mapping, where a want of room is a signal and not an error. So this
 // makes it a file that is overwritten in place, also on a file system that copies on writing. It holds
