@@ -2,10 +2,12 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <array>
 #include <optional>
+#include <utility>
 
 #include "syntax/characters.h"
 #include "syntax/ghc_options.h"
@@ -44,7 +46,9 @@ class Lexer {
 
   Tokens run() && {
     while (offset_ < text_.size()) step();
-    out_.tokens.push_back({.kind = Kind::End, .starts_line = true, .offset = last_token_end_});
+    starts_line_ = true;
+    column_ = 0;
+    add_token(Kind::End).offset = last_token_end_;
     return std::move(out_);
   }
 
@@ -94,12 +98,25 @@ class Lexer {
     }
   }
 
+  // A token or a pragma begins here.
+  void show_to_layout() {
+    if (!coming_) coming_ = Token{.starts_line = starts_line_, .layout_column = column_};
+    if (std::exchange(starts_line_, false)) out_.indents.push_back(column_);
+  }
+
+  Token& add_token(Kind kind) {
+    show_to_layout();
+    Token& token = out_.tokens.emplace_back(*std::exchange(coming_, std::nullopt));
+    token.kind = kind;
+    token.lines_begun = out_.indents.size();
+    token.column = column_;
+    token.offset = offset_;
+    return token;
+  }
+
   Token& emit(Kind kind, std::string_view name, uint32_t end) {
-    Token& token = out_.tokens.emplace_back(Token{.kind = kind,
-                                                  .starts_line = starts_line_,
-                                                  .column = column_,
-                                                  .offset = offset_,
-                                                  .name = names_.intern(name)});
+    Token& token = add_token(kind);
+    token.name = names_.intern(name);
     move_to(end);
     starts_line_ = false;
     last_token_end_ = token.end_offset = end;
@@ -280,7 +297,10 @@ class Lexer {
       }
     }
     if (out_.tokens.empty() && word == "LAZULI_HIDDEN") hide_modules(body);
+    if (!out_.tokens.empty() && word != "LINE") show_to_layout();
     skip_comment();
+    uint32_t column = 0;
+    if (word == "COLUMN" && absl::SimpleAtoi(std::string(body), &column) && column > 0) column_ = column;
   }
 
   // They were checked when the file was read, by the rules of the release that read it.
@@ -325,6 +345,7 @@ class Lexer {
   std::string_view text_;
   Tokens out_;
   std::optional<Header> header_;  // If only that is wanted.
+  std::optional<Token> coming_;   // What layout knows of the next token, once a pragma has come before it.
   uint32_t offset_ = 0;
   uint32_t column_ = 1;
   uint32_t last_token_end_ = 0;

@@ -5,7 +5,9 @@
 //   operator. x@p          `@` is always reserved.
 // LANGUAGE pragmas are obeyed here. INLINE and NOINLINE, and in the library SPECIALIZE, become reserved
 // tokens such as "{-# INLINE", which "#-}" ends. So does INCOHERENT after `instance`. LAZULI_HIDDEN is in
-// Note [Hidden modules]. Every other pragma is a comment.
+// Note [Hidden modules]. Every other pragma gives no token. But after the file's first token it counts for
+// layout, as in GHC, whether or not GHC knows it: it can begin a line, and set the column of a block. Only
+// LINE cannot.
 #pragma once
 
 #include <cstdint>
@@ -36,7 +38,9 @@ struct Token {
     End,
   };
   Kind kind = Kind::End;
-  bool starts_line = false;
+  bool starts_line = false;    // Whether it does, or the first of the pragmas before it.
+  uint32_t layout_column = 0;  // Of the same.
+  uint32_t lines_begun = 0;    // How many of Tokens::indents lie before its end.
   uint32_t column = 0;
   uint32_t offset = 0;
   uint32_t end_column = 0;  // Just after it.
@@ -55,7 +59,8 @@ struct Token {
 };
 
 struct Tokens {
-  std::vector<Token> tokens;  // The last is End.
+  std::vector<Token> tokens;      // The last is End.
+  std::vector<uint32_t> indents;  // The column of each token or pragma that begins a line, and 0 for End.
   Extensions extensions;
   std::map<std::string, Name, std::less<>>
       hidden_modules;  // Their whole names, by those that the text spells.

@@ -34,9 +34,18 @@ const Token& TokenStream::peek() const {
   if (contexts_.empty()) return token;
   const Context& context = contexts_.back();
   if (context.is_empty) return kDedent;
-  if (!token.starts_line || line_is_begun_ || context.column == 0) return token;
-  if (token.column < context.column) return kDedent;
-  return token.column == context.column && context.separates ? kNewLine : token;
+  const std::optional<size_t> line = breaking_line();
+  if (!line) return token;
+  return tokens_.indents[*line] < context.column ? kDedent : kNewLine;
+}
+
+std::optional<size_t> TokenStream::breaking_line() const {
+  const Context& context = contexts_.back();
+  for (size_t line = lines_done_; line < tokens_.tokens[next_].lines_begun; ++line) {
+    const uint32_t indent = tokens_.indents[line];
+    if (indent < context.column || (indent == context.column && context.separates)) return line;
+  }
+  return std::nullopt;
 }
 
 const Token& TokenStream::peek_without_layout(size_t ahead) const {
@@ -61,10 +70,10 @@ Name TokenStream::whole_name(Name module) const {
 const Token& TokenStream::take() {
   const Token& token = peek();
   if (token.kind == Kind::NewLine) {
-    line_is_begun_ = true;
+    lines_done_ = breaking_line().value_or(0) + 1;
   } else if (token.kind != Kind::Dedent && token.kind != Kind::End) {
     ++next_;
-    line_is_begun_ = false;
+    lines_done_ = token.lines_begun;
   }
   return token;
 }
@@ -107,10 +116,11 @@ void TokenStream::open_block(Block block) {
   }
   const uint32_t enclosing = contexts_.empty() ? 0 : contexts_.back().column;
   const uint32_t least = block == Block::Statements ? std::max(enclosing, 1U) : enclosing + 1;
-  const bool is_empty = first.column < least;
-  contexts_.push_back(
-      {.column = std::max(first.column, least), .separates = block != Block::Guards, .is_empty = is_empty});
-  line_is_begun_ = !is_empty;
+  const bool is_empty = first.layout_column < least;
+  contexts_.push_back({.column = std::max(first.layout_column, least),
+                       .separates = block != Block::Guards,
+                       .is_empty = is_empty});
+  if (!is_empty && first.starts_line) ++lines_done_;
 }
 
 void TokenStream::close_block() {

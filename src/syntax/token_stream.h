@@ -1,12 +1,14 @@
 // Tokens as the parser sees them: the layout algorithm of section 10.3 of the Haskell 2010 Report.
 //
-// The parser says where a block opens and closes. Inside one that has no braces, the first token of a line
+// The parser says where a block opens and closes. Inside one that has no braces, the first token or pragma of
+// a line
 //   at the block's column    is preceded by NewLine;
 //   to the left of it        is preceded by Dedent, until the block is closed.
 // Such a block may also be closed before any token that cannot continue it, which is the parse-error rule.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -51,11 +53,14 @@ class TokenStream {
     bool is_empty = false;
   };
 
+  // The first indent before the next token that separates or ends the block's items, if any.
+  [[nodiscard]] std::optional<size_t> breaking_line() const;
+
   const SourceFile& file_;
   Tokens tokens_;
   std::vector<Context> contexts_;
   size_t next_ = 0;
-  bool line_is_begun_ = false;  // Whether layout has dealt with the next token's indentation.
+  size_t lines_done_ = 0;  // How many of the indents layout has dealt with.
 };
 
 std::string describe(const Token& token);  // For a message.
