@@ -319,7 +319,7 @@ def leave_one_unnamed_copy(replicas, tmp_path, key):
     shutil.copy(tmp_path / "store.db", replicas.file(1))
     forget_name(replicas, *ALL)
     for number in (0, 2):
-        (replicas.data(number) / "store.db-epoch").unlink()
+        (replicas.data(number) / "store.db.epoch").unlink()
     replicas.replica(1)
     replicas.replica(2)
     return precious

@@ -21,7 +21,7 @@ Descriptor claim_folder(const std::filesystem::path& folder,
 
 // See Note [Epochs].
 inline std::filesystem::path companion_of(const std::filesystem::path& database) {
-  return database.string() + "-epoch";
+  return database.string() + ".epoch";
 }
 // Removes the companion of a database that has been copied over its own, as the lack of a write-ahead log
 // shows. The database must be closed.
