@@ -35,8 +35,11 @@ void add_import(packages::Manifest& manifest, const std::string& name, uint64_t 
 
 const ModuleRecord& Manifests::load(const std::string& name, uint64_t version) {
   const std::pair key(name, version);
-  if (!loaded_.contains(key)) loaded_[key] = records_.load(name, version);
-  return loaded_.at(key);
+  if (const auto found = loaded_.find(key); found != loaded_.end()) return found->second;
+  ModuleRecord& record = loaded_[key] = records_.load(name, version);
+  // A request may read thousands.
+  if (!is_retirement(record)) std::string().swap(*record.mutable_source()->mutable_text());
+  return record;
 }
 
 // The newest version below that number which was no lone file.
@@ -86,20 +89,37 @@ Manifests::Draft Manifests::with_left_out(const ModuleRecord& record) {
   return draft;
 }
 
+// A later push that has one of a plain folder's modules. One with a Cabal file comes first.
+const ModuleRecord* Manifests::displacer_of(const ModuleRecord& folder, uint64_t until_unix_ms) {
+  const auto [entry, is_new] = displacers_.try_emplace({folder.package(), number_of(&folder), until_unix_ms});
+  if (!is_new) return entry->second;
+  for (const std::string& name : folder.package_modules()) {
+    const ModuleRecord* last = last_packaged(name, UINT64_MAX, until_unix_ms);
+    if (last == nullptr || number_of(last) <= number_of(&folder)) continue;
+    entry->second = last;
+    if (!last->cabal().name().empty()) break;
+  }
+  return entry->second;
+}
+
+// The last push of a Cabal package by that time, if it still had this version. A plain folder became such a
+// package when one of its files was pushed with a Cabal file.
+const ModuleRecord* Manifests::seal_with(const ModuleRecord& module, uint64_t until_unix_ms) {
+  const ModuleRecord* push = module.cabal().name().empty() ? displacer_of(module, until_unix_ms) : &module;
+  if (push == nullptr || push->cabal().name().empty()) return nullptr;
+  const ModuleRecord* seal = last_packaged(*push->package_modules().rbegin(), UINT64_MAX, until_unix_ms);
+  if (seal == nullptr || number_of(seal) <= number_of(push)) seal = push;
+  if (is_whole(*seal) && number_of(seal) != number_of(&module)) return nullptr;
+  return std::ranges::count(with_left_out(*seal).modules, &module) > 0 ? seal : nullptr;
+}
+
 // None if the module was never in a package, or if that had moved on without it.
 std::optional<Manifests::Draft> Manifests::push_before_file(const ModuleRecord& file) {
   const ModuleRecord* before = last_packaged(name_of(&file), number_of(&file));
   if (before == nullptr || is_retirement(file)) return std::nullopt;
-  if (!before->cabal().name().empty()) {
-    const ModuleRecord* seal = last_packaged(*before->package_modules().rbegin(), UINT64_MAX, stamp_of(file));
-    Draft draft = with_left_out(seal != nullptr && number_of(seal) > number_of(before) ? *seal : *before);
-    if (std::ranges::count(draft.modules, name_of(&file), name_of) == 0) return std::nullopt;
-    return draft;
-  }
-  for (const std::string& name : before->package_modules()) {
-    const ModuleRecord* last = last_packaged(name, UINT64_MAX, stamp_of(file));
-    if (last != nullptr && number_of(last) > number_of(before)) return std::nullopt;
-  }
+  if (const ModuleRecord* seal = seal_with(*before, stamp_of(file))) return with_left_out(*seal);
+  if (!before->cabal().name().empty() || displacer_of(*before, stamp_of(file)) != nullptr)
+    return std::nullopt;
   return written(*before);
 }
 
@@ -196,6 +216,14 @@ packages::Manifest Manifests::manifest_of(const ModuleRecord& record, bool is_ne
   return manifest;
 }
 
+// The record itself, or the seal of the Cabal package that has inherited it from a plain folder.
+const ModuleRecord& Manifests::heir_of(const ModuleRecord& newest) {
+  const ModuleRecord* packaged = last_packaged(name_of(&newest), UINT64_MAX);
+  if (packaged == nullptr || !packaged->cabal().name().empty()) return newest;
+  const ModuleRecord* seal = seal_with(*packaged, UINT64_MAX);
+  return seal != nullptr && std::ranges::count(draft_of(*seal, true).modules, &newest) > 0 ? *seal : newest;
+}
+
 packages::Answers::Answer& Manifests::answer(const packages::Questions::Question& question,
                                              packages::Answers& answers) {
   packages::Answers::Answer& answer = *answers.add_answers();
@@ -208,8 +236,9 @@ packages::Answers::Answer& Manifests::answer(const packages::Questions::Question
                   [&](const Record& one) { return !is_newest && one.rank() != question.version(); });
     const std::optional<Record> found = records_.first_published(versions);
     if (!found) continue;
-    const ModuleRecord& record = load(name, found->rank());
-    const std::tuple push(is_whole(record) ? record.package() : name, found->rank(), is_newest);
+    const ModuleRecord& record = is_newest ? heir_of(load(name, found->rank())) : load(name, found->rank());
+    const std::tuple push(is_whole(record) ? record.package() : name_of(&record), number_of(&record),
+                          is_newest);
     if (!places_of_pushes_.contains(push)) {
       packages::Manifest manifest = manifest_of(record, is_newest);
       const auto [place, is_new] =

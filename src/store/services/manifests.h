@@ -37,14 +37,18 @@ class Manifests {
                                     uint64_t until_unix_ms = UINT64_MAX);
   Draft written(const ModuleRecord& record);
   Draft with_left_out(const ModuleRecord& record);
+  const ModuleRecord* displacer_of(const ModuleRecord& folder, uint64_t until_unix_ms);
+  const ModuleRecord* seal_with(const ModuleRecord& module, uint64_t until_unix_ms);
   std::optional<Draft> push_before_file(const ModuleRecord& file);
   void replace_files(Draft& draft, uint64_t until_unix_ms);
   Draft draft_of(const ModuleRecord& record, bool is_newest);
+  const ModuleRecord& heir_of(const ModuleRecord& newest);
   void guess_imports(const ModuleRecord& importer, packages::Manifest& manifest);
   packages::Manifest manifest_of(const ModuleRecord& record, bool is_newest);
 
   ModuleRecords& records_;
   std::map<std::pair<std::string, uint64_t>, ModuleRecord> loaded_;
+  std::map<std::tuple<std::string, uint64_t, uint64_t>, const ModuleRecord*> displacers_;
   std::map<std::tuple<std::string, uint64_t, bool>, uint32_t> places_of_pushes_;
   std::map<std::string, uint32_t> places_by_bytes_;
 };

@@ -126,6 +126,52 @@ class NamedPackages : public testing::Test {
       plant(world, make_record(key_in_package(name, version), version, module.SerializeAsString()));
     }
   }
+  // As release 0.5.0 wrote a push of one file. With `left_out`, it is of the package `p`.
+  void plant_file(const std::string& name, uint64_t version, const Versions& imports = {},
+                  const std::vector<std::string>& left_out = {}) {
+    world.network.run_for(1s);
+    std::vector<std::string> names{name};
+    if (!left_out.empty()) names.emplace_back("operator/p");
+    for (const std::string& each : names) {
+      ModuleRecord module;
+      ModuleVersion& pushed = *module.mutable_version();
+      pushed.set_module(each);
+      pushed.set_version(version);
+      pushed.set_owner("operator");
+      pushed.set_pushed_unix_ms(++planted_unix_ms);
+      *module.mutable_source() = source_of(each, std::to_string(version));
+      module.mutable_source()->set_version(version);
+      module.mutable_imports();
+      for (const auto& [import, number] : imports) {
+        module.mutable_source()->add_imports(import);
+        ModuleVersion& imported = *module.mutable_imports()->add_versions();
+        imported.set_module(import);
+        imported.set_version(number);
+      }
+      module.mutable_cabal()->mutable_left_out()->Assign(left_out.begin(), left_out.end());
+      std::string key = key_of(Kind::kModule, Hash::of(each), Hash::of(module.source().text()).view());
+      if (!left_out.empty()) {
+        module.mutable_cabal()->set_name("p");
+        module.set_package(name);
+        module.mutable_package_modules()->Assign(names.begin(), names.end());
+        key = key_in_package(each, version);
+      }
+      plant(world, make_record(key, version, module.SerializeAsString()));
+    }
+  }
+  static Task<> pushing_file(Session& session, std::string name, std::string text, std::string& exit) {
+    try {
+      co_await push_one(session, source_of(name, text), "");
+      exit = "0";
+    } catch (const StoreError& error) {
+      exit = error.what();
+    }
+  }
+  std::string text_of(const std::string& name) {
+    Request request;
+    request.mutable_get_module()->set_module(name);
+    return ask(world, request).pushed_sources(0).text();
+  }
   std::string importing(const std::string& module, const Versions& pins = {}) {
     Program program = Toy{}.submission().program;
     program.mutable_sources(0)->add_imports(module);
@@ -144,6 +190,7 @@ class NamedPackages : public testing::Test {
   }
 
   DataWorld world{1, 0};
+  uint64_t planted_unix_ms = 0;
 };
 
 TEST_F(NamedPackages, OfTwoPushesAtOnceThatShareNoModuleOneIsTheLater) {
@@ -174,6 +221,96 @@ TEST_F(NamedPackages, APushThatWasGivenUpDoesNotLandOverALaterOneOfOtherModules)
   ask(world, second_step.value());
   EXPECT_EQ(importing("B"), "0");
   EXPECT_THAT(importing("A", {{"A", 1}}), HasSubstr("no such module"));
+}
+
+TEST_F(NamedPackages, OfTwoFilesThatArePushedAtOnceNeitherUndoesTheOther) {
+  const std::array clients{world.connect_only_to(0), world.connect_only_to(1)};
+  for (const std::string package : {"", "p"}) {
+    push(package, {"A", "B"});
+    for (Duration delay{}; delay < 200ms; delay += 5ms) {
+      const std::string text = std::to_string(delay.count());
+      std::array<std::string, 2> exits;
+      world.spawn(clients[0], pushing_file(*clients[0].session, "A", text, exits[0]));
+      world.network.run_for(delay);
+      world.spawn(clients[1], pushing_file(*clients[1].session, "B", text, exits[1]));
+      world.network.run_for(10s);
+      ASSERT_THAT(exits, testing::Each("0"));
+      ASSERT_THAT((std::array{text_of("A"), text_of("B")}), testing::Each(text));
+    }
+  }
+}
+
+TEST_F(NamedPackages, AFileIsNotPushedOverAPushThatIsDecidedAndMayYetLand) {
+  push("p", {"A", "B"});
+  std::string exit;
+  const World::User slow = world.connect_only_to(0);
+  // Replica 0 is cut off as it writes the last record.
+  bool is_cut_off = false;
+  tap_requests(world, [&](const net::Address& from, const net::Message& message, const Request& request) {
+    for (const Record& record : request.write().records())
+      is_cut_off = is_cut_off || record.key() == key_in_package("operator/p", 2);
+    return !is_cut_off ||
+           (from != world.store.addresses()[0] && message.from.address != world.store.addresses()[0]);
+  });
+  world.spawn(slow, pushing_file(*slow.session, "A", "slow", exit));
+  world.network.run_for(1s);
+  ASSERT_TRUE(is_cut_off);
+  const World::User quick = world.connect_only_to(1);
+  EXPECT_THAT(exit_of([&] { world.run(quick, push_one(*quick.session, source_of("B", "quick"), "")); }),
+              HasSubstr("69: another push of the package has not ended"));
+  world.network.set_tap(nullptr);
+  world.network.run_for(10s);
+  world.run(slow, push_one(*slow.session, source_of("A", "slow"), ""));
+  world.run(quick, push_one(*quick.session, source_of("B", "quick"), ""));
+  EXPECT_THAT((std::array{text_of("A"), text_of("B")}), testing::ElementsAre("slow", "quick"));
+}
+
+TEST_F(NamedPackages, AFileIsPushedWithItsPackageAfterARestore) {
+  push("p", {"A", "B"});
+  world.restore(world.back_up());
+  const uint64_t number =
+      world.run(world.admin(), push_one(*world.admin().session, source_of("A", "mended"), "")).version();
+  EXPECT_EQ(versions_for({"A", "B"}), fmt::format("A={0} B={0}", number));
+  EXPECT_EQ(versions_for({"A", "B"}, {{"B", 1}}), "A=1 B=1");
+}
+
+TEST_F(NamedPackages, ALockIsRefusedIfANumberHasAnotherHash) {
+  push("p", {"A"});
+  Request request;
+  *request.mutable_prepare()->mutable_program() = Toy{}.submission().program;
+  ModuleVersion& locked = *request.mutable_prepare()->add_lock();
+  locked.set_module("A");
+  locked.set_version(1);
+  locked.set_hash(bytes_of(Hash::of("other")));
+  EXPECT_THAT(exit_of([&] { ask(world, request); }), HasSubstr("A=1 has another text"));
+}
+
+TEST_F(NamedPackages, AnOldLoneFileIsReadAsItsFolderWithThatFileReplaced) {
+  plant_push({"A", "B", "Util"}, 1);
+  plant_file("Util", 2);
+  plant_file("Top", 1, {{"A", 1}, {"Util", 2}});
+  plant_file("B", 2);
+  plant_file("Util", 3);
+  EXPECT_EQ(versions_for({"A", "B"}), "A=1 B=2 Util=3");
+  EXPECT_EQ(versions_for({"Top"}), "Top=1 A=1 Util=3");
+  EXPECT_EQ(versions_for({"A", "B"}, {{"A", 1}}), "A=1 B=1 Util=1");
+  EXPECT_EQ(versions_for({"A", "B"}, {{"B", 2}}), "A=1 B=2 Util=2");
+  EXPECT_EQ(versions_for({"Top", "B"}, {{"Top", 1}}), "Top=1 B=1 A=1 Util=2");
+  world.run(world.admin(), push_one(*world.admin().session, source_of("B", "new"), ""));
+  EXPECT_EQ(versions_for({"A", "B"}), "A=4 B=4 Util=4");
+  EXPECT_EQ(text_of("Util"), "3");
+}
+
+TEST_F(NamedPackages, AnOldFileOfACabalPackageIsReadAsThePushBeforeWithThatFileReplaced) {
+  plant_push({"A", "B", "Dropped", "Util"}, 1);
+  plant_file("Util", 2, {}, {"A", "B"});
+  plant_file("B", 3, {}, {"A", "Util"});
+  plant_file("Util", 4, {}, {"A", "B"});
+  EXPECT_EQ(versions_for({"B", "Util"}), "B=3 Util=4");
+  EXPECT_EQ(versions_for({"A", "B"}), "A=1 B=3 Util=4");
+  EXPECT_EQ(versions_for({"A"}), "A=1 Util=4");
+  EXPECT_EQ(versions_for({"A", "B"}, {{"B", 3}}), "A=1 B=3 Util=2");
+  EXPECT_THAT(versions_for({"B", "Dropped"}), HasSubstr("two pushes"));
 }
 
 TEST_F(NamedPackages, AnOldRecordHasTheNameInItsHiddenModules) {
