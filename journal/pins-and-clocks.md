@@ -4,6 +4,8 @@
 
 ## A pin that stays put
 
+A pin now takes a whole push: see [Whole pushes](whole-pushes.md).
+
 **Problem.** `--pin` was ignored when a file lay beside the program, and left the pinned module's imports floating. One command
 printed 10, then 20, then 7.
 
