@@ -197,6 +197,32 @@ TEST(Regions, AnUnreadElementDoesNotKeepTheRestOfItsList) {
   EXPECT_EQ(read_list(heaps[0], element.get()), 200);
 }
 
+// No time passes while it reads, so no collection comes by the clock. The stream takes 80 MB.
+TEST(Regions, AHomeKeepsLittleOfAStreamThatItsReaderHasPassed) {
+  constexpr int64_t kCells = 20'000;
+  RegionHeaps heaps(2);
+  heap::Handle tail = heaps[1].keep(heaps[1].spark({}));
+  const auto grow = [&] {
+    tail.set(heaps[1].spark({}));
+    Value list = tail.get();
+    for (int64_t cell = kCells; cell-- > 0;)
+      list = heaps[1].pair(heaps[1].machine.heap().make_word(Heaps::element(cell)), list);
+    return list;
+  };
+  heap::Handle rest = heaps[0].keep(result(heaps, 1, grow()).get());
+  for (int stretch = 0; stretch < 100; ++stretch) {
+    for (int64_t cell = 0; cell < kCells; ++cell) rest.set(heaps[0].force(rest.get()).pointer(1));
+    const heap::Handle thunk = heaps[1].keep(tail.get());
+    const Value more = grow();
+    heaps[1].machine.resolve(thunk.get(), more);
+    heaps.settle();
+  }
+  ASSERT_GE(counters(heaps[1]).regions, 100);
+  heaps.pass(15ms);
+  heaps[1].machine.heap().collect(true);
+  EXPECT_LT(heaps[1].machine.heap().statistics().live_bytes, 20'000'000);
+}
+
 TEST(Regions, AFullReaderDropsItsCopyAndGetsItAgain) {
   RegionHeaps heaps(2);
   const heap::Handle home = result(heaps, 1, tree(heaps[1], kDepth));

@@ -27,6 +27,7 @@ constexpr size_t kPiecesPerOutbox = 64;
 constexpr size_t kPiecesPerLongSeal = 8192;
 constexpr size_t kMostLikely = 4096;
 constexpr size_t kLeastGrowthBytes = size_t{96} << 20;
+constexpr size_t kLeastOpenBytes = size_t{2} << 20;
 
 Regions::Sizes sizes_for(size_t packet_bytes) {
   if (packet_bytes == 0) return {.piece_bytes = 512, .message_bytes = size_t{256} << 10, .slice_steps = 8192};
@@ -125,6 +126,8 @@ std::optional<Value> Regions::decode(Value remote, const Reference& reference) {
   const size_t length = piece::prefix_at(bytes).length;
   if (Family* family = region.supply.family) note_reading(*family, reference, length);
   if (region.is_due) region.is_due = false;
+  if (!region.is_own() && region.manifest().exits > 0)
+    open_bytes_.fetch_add(length, std::memory_order_relaxed);
   note_leads(decoder.leads());
   for (const auto& [piece, object] : decoder.others()) origins_.fill({&region, piece}, object, false);
   if (!value.is_evaluated() || value.is_immediate()) return value;
@@ -361,6 +364,7 @@ std::vector<heap::Heap::Substitution> Regions::evictions(const absl::flat_hash_s
 }
 
 bool Regions::is_bloated() const {
+  if (open_bytes_ > std::max(kLeastOpenBytes, tables_.heap.statistics().live_bytes)) return true;
   const size_t growth_bytes =
       std::max(kLeastGrowthBytes,
                swept_bytes_ + 2 * (tables_.heap.statistics().live_bytes + tables_.heap.lasting_bytes()));
@@ -412,6 +416,7 @@ void Regions::sweep(const heap::Collector& collector) {
     return true;
   });
   swept_bytes_ = bytes_;
+  open_bytes_ = 0;
 }
 
 }  // namespace lazuli::graph

@@ -8,6 +8,10 @@
 // A card is also kept while the object of its root lives: at a reader, so that the copy can be dropped again
 // and the next version can mention it, and at its home for as long as it has cost nothing.
 //
+// A region keeps its exits, so at its home it keeps all of a stream that has grown from one since. Only the
+// reader's major collection lets go of it. So a reader collects once it has read as many bytes of regions
+// with exits as its own live heap has, however little time that took.
+//
 // Note [Outboxes]
 // A spark's result that is a large directory is likely to be an outbox, each of whose columns is read once,
 // somewhere else. As objects it takes several times the room, and every major collection traces it. So it is
@@ -135,7 +139,8 @@ class Regions final : public Component, public machine::Opener {
 
   // What turns the roots that have been decoded back into references.
   std::vector<heap::Heap::Substitution> evictions(const absl::flat_hash_set<uint64_t>& spared);
-  // Whether they have grown so much that a major collection should look for dead ones.
+  // Whether they have grown so much, here or at their homes, that a major collection should look for dead
+  // ones.
   [[nodiscard]] bool is_bloated() const;
 
   // The steps of a collection. The first repeats until it returns false, and the second comes before recipes
@@ -165,7 +170,8 @@ class Regions final : public Component, public machine::Opener {
   const Sizes sizes_;
   std::atomic<size_t> bytes_ = 0;
   std::atomic<size_t> sealed_bytes_ = 0;
-  size_t swept_bytes_ = 0;  // After the last major collection.
+  size_t swept_bytes_ = 0;              // After the last major collection.
+  std::atomic<size_t> open_bytes_ = 0;  // Read since then, of other nodes' regions that have exits.
   Origins origins_;
   std::vector<std::unique_ptr<Decoder>> decoders_;  // By evaluator.
   absl::node_hash_map<uint32_t, Family> families_;
