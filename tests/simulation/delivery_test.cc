@@ -5,6 +5,7 @@
 
 #include "base/file.h"
 #include "code/block.h"
+#include "simulation/targets.h"
 #include "simulation/trial.h"
 
 namespace lazuli::simulation {
@@ -58,7 +59,7 @@ TEST_P(HotThunk, IsEvaluatedOnceAndSpreadsAsATree) {
   EXPECT_EQ(stats.duplicate_evaluations(), 0);
   ASSERT_GT(stats.nodes_used(), kNodes / 2);
   const uint64_t copy_bytes = stats.graph_bytes_sent() / stats.nodes_used();
-  EXPECT_LT(copy_bytes, 3 * kTableBytes);
+  aim_below("bytes for each node", copy_bytes, 3 * kTableBytes);
   EXPECT_LE(from_evaluator, 8 * copy_bytes);
   EXPECT_LE(stats.more().at("max_node_contacts"), 64);
 }
@@ -122,7 +123,7 @@ TEST(Constants, SlowOnesAreEvaluatedSideBySide) {
   const Duration alone = Trial(program, 1).finish();
   for (const size_t nodes : {16, 80}) {
     Trial trial(program, nodes);
-    EXPECT_LT(trial.finish(), alone / 4) << nodes;
+    aim_above(fmt::format("gain on {} nodes", nodes), gain(alone, trial.finish()), 4);
     EXPECT_EQ(trial.answer(), program.evaluate());
     EXPECT_EQ(trial.stats().duplicate_evaluations(), 0);
   }

@@ -1,7 +1,7 @@
 // How shared lazy tables move, checked in virtual time.
 #include <gtest/gtest.h>
 
-#include "simulation/known_bug.h"
+#include "simulation/targets.h"
 #include "simulation/trial.h"
 
 namespace lazuli::simulation {
@@ -24,7 +24,7 @@ TEST(Laziness, ATableOfLazyRowsTravelsAsItsRecipe) {
   EXPECT_GT(store::counter(stats, "findings_read"), 1000);
 }
 
-TEST(Laziness, SoItDoesAfterARestore) {
+TEST(Laziness, ATableTravelsAsItsRecipeAfterARestore) {
   const Program program =
       Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/charts/Main.hs", {"rows", "60"});
   Trial trial(program, 4, 20ms);
@@ -39,7 +39,7 @@ TEST(Laziness, SoItDoesAfterARestore) {
 }
 
 // As on crowded cores. The root drops a recipe that no node has asked for within a second.
-TEST(Laziness, AndThoughTheOtherNodesAreHeldUpAtTheStart) {
+TEST(Laziness, ATableTravelsAsItsRecipeThoughTheOtherNodesAreHeldUpAtTheStart) {
   const Program program =
       Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/charts/Main.hs", {"rows", "60"});
   Trial trial(program, 4, 20ms);
@@ -51,7 +51,7 @@ TEST(Laziness, AndThoughTheOtherNodesAreHeldUpAtTheStart) {
   trial.finish();
   EXPECT_EQ(trial.answer(), program.evaluate());
   EXPECT_GT(trial.stats().sparks_stolen(), 0);
-  KNOWN_BUG(EXPECT_LT(store::counter(trial.stats(), "thunks_copied"), 100), "thunks_copied");
+  hope_below("thunks copied", store::counter(trial.stats(), "thunks_copied"), 100);
 }
 
 // With one node fewer, a host has two of them.

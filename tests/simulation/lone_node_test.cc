@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/shapes.h"
+#include "simulation/targets.h"
 #include "simulation/trial.h"
 
 namespace lazuli::simulation {
@@ -22,7 +23,7 @@ TEST(LoneNode, KeepsItsEvaluatorsBusyAndSeldomStopsThem) {
   const Duration alone = Trial(program, 1, 20us).finish();
   Trial trial(program, 1, 20us, {}, 1, 8);
   const Duration together = trial.finish();
-  EXPECT_LT(4 * together, alone);
+  aim_above("gain on 8 threads", gain(alone, together), 4);
   EXPECT_EQ(trial.stats().more().at("threads_used"), 8);
   EXPECT_LT(trial.stats().more().at("pauses"), 20 + together / 1ms);
 }

@@ -8,6 +8,7 @@
 #include "simulation/known_bug.h"
 #include "simulation/observer.h"
 #include "simulation/scratch_vault.h"
+#include "simulation/targets.h"
 #include "simulation/trial.h"
 
 namespace lazuli::simulation {
@@ -35,7 +36,8 @@ TEST(Memo, TheThreadsOfANodeEvaluateEachEntryOnce) {
 TEST(Memo, NodesRepeatFewCheapEntriesWhereverTheTableWasMade) {
   for (const char* name : {"words", "constant", "returned"}) {
     const Program program = memos(name, 600);
-    EXPECT_LT(entries_made(program, 8), 1.3 * entries_made(program, 1)) << name;
+    aim_below(fmt::format("entries made on 8 nodes over one, for {}", name),
+              entries_made(program, 8) / entries_made(program, 1), 1.3);
   }
 }
 
@@ -78,10 +80,15 @@ TEST(Memo, SparksThatNothingDemandsPushOutNoEntryThatIsNeeded) {
   for (const char* name : {"own", "shared"}) {
     const Program program = remembering(name, 15);
     const Duration alone = Trial(program, 1, 200us, memory_of(6 << 20)).finish();
-    Trial trial(program, 1, 200us, memory_of(6 << 20), 1, 8);
-    ASSERT_TRUE(trial.run_until_answered(trial.network().now() + 2 * alone)) << name;
-    EXPECT_EQ(trial.answer(), program.evaluate());
-    EXPECT_GT(count(trial, "memo_entries_dropped"), 0);
+    // Whether the sparks come to fill the table depends on the order in which the threads run.
+    bool has_filled = false;
+    for (uint64_t seed = 1; seed <= 20 && !has_filled; ++seed) {
+      Trial trial(program, 1, 200us, memory_of(6 << 20), seed, 8);
+      ASSERT_TRUE(trial.run_until_answered(trial.network().now() + 2 * alone)) << name << ", seed " << seed;
+      EXPECT_EQ(trial.answer(), program.evaluate());
+      has_filled = count(trial, "memo_entries_dropped") > 0;
+    }
+    EXPECT_TRUE(has_filled) << name;
   }
 }
 
@@ -98,7 +105,8 @@ TEST(Memo, ARecursionWhoseEntriesDoNotFitEndsSoon) {
   const Duration with_room = Trial(program, 1).finish();
   Trial trial(program, 1, 200us, memory_of(512 << 10));
   const bool has_ended = trial.run_until_answered(trial.network().now() + 30 * with_room);
-  KNOWN_BUG(EXPECT_TRUE(has_ended), "has_ended");
+  hope_below("jobs still running after 30 times as long as with room", has_ended ? 0 : 1, 1);
+  EXPECT_EQ(trial.answer(), has_ended ? program.evaluate() : Answer{});
 }
 
 class MemoOnDisk : public testing::Test {
@@ -174,10 +182,11 @@ TEST_F(LayersOnDisk, SoDoesOneWhoseTableWasDropped) {
   expect_few_repeats();
 }
 
-TEST_F(MemoOnDisk, OneThatOutgrowsThatTooEndsSoon) {
+TEST_F(MemoOnDisk, ARecursionThatOutgrowsItsDiskTooEndsSoon) {
   start("long", 12, 256 << 10);
   const bool has_ended = run();
-  KNOWN_BUG(EXPECT_TRUE(has_ended), "has_ended");
+  hope_below("jobs still running after a minute", has_ended ? 0 : 1, 1);
+  EXPECT_EQ(cluster_->answer(), has_ended ? program_->evaluate() : Answer{});
 }
 
 TEST_F(MemoOnDisk, DamageCostsOnlyTime) {

@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "base/file.h"
-#include "simulation/known_bug.h"
 #include "simulation/scratch_vault.h"
+#include "simulation/targets.h"
 #include "simulation/trial.h"
 #include "store/encoding.h"
 
@@ -245,7 +245,7 @@ TEST(Snapshots, ASlowRootHandsItsJobOver) {
     EXPECT_EQ(trial.stats().restarts(), 0);
     return seconds(took);
   };
-  EXPECT_LT(time(0), 1.1 * time(1));
+  aim_below("time over that with another slow node", time(0) / time(1), 1.1);
 }
 
 // Those that wait for data count too. Its other tasks are for requests, which it cannot refuse.
@@ -281,21 +281,17 @@ size_t most_sparks_of_a_slow_root_after_its_hand_over(uint64_t seed) {
   return most_sparks;
 }
 
-TEST(Snapshots, AndIsThenGivenNoPartAndFewSparksAtATime) {
+// About one seed in eight gives it two.
+TEST(Snapshots, ASlowRootThatHasHandedOverIsGivenNoPartAndFewSparksAtATime) {
+  size_t most_sparks = 0;
   for (const uint64_t seed : {1, 2, 3, 4, 25, 32, 33})
-    EXPECT_LE(most_sparks_of_a_slow_root_after_its_hand_over(seed), 2) << seed;
-}
-
-// About one seed in eight shows it.
-TEST(Snapshots, AndNeverTwo) {
-  size_t most_sparks = 1;
-  for (uint64_t seed = 1; seed <= 100 && most_sparks == 1; ++seed)
-    most_sparks = most_sparks_of_a_slow_root_after_its_hand_over(seed);
-  KNOWN_BUG(EXPECT_EQ(most_sparks, 1), "most_sparks");
+    most_sparks = std::max(most_sparks, most_sparks_of_a_slow_root_after_its_hand_over(seed));
+  EXPECT_LE(most_sparks, 2);
+  hope_below("sparks under way", most_sparks, 2);
 }
 
 // The last spark of a round would take it five times as long.
-TEST(Snapshots, AndThenHoldsUpNoRound) {
+TEST(Snapshots, ASlowRootThatHasHandedOverHoldsUpNoRound) {
   const Program program = workload("share", {"rounds", "1", "8", "30"});
   const double without_it = seconds(Trial(program, 3, 10ms).finish());
   double total = 0;
@@ -305,7 +301,7 @@ TEST(Snapshots, AndThenHoldsUpNoRound) {
     trial.node(trial.root().value_or(0))->slow_down(5);
     total += seconds(trial.finish());
   }
-  EXPECT_LT(total / 3, 1.1 * without_it);
+  aim_below("time over that without it", total / 3 / without_it, 1.1);
 }
 
 TEST(Snapshots, AJobThatIsCancelledOrPassesItsLimitTakesALastOne) {

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "simulation/known_bug.h"
+#include "simulation/targets.h"
 #include "simulation/trial.h"
 
 namespace lazuli::simulation {
@@ -25,49 +25,53 @@ TEST(Scheduling, AJobWithoutSparksStaysOnItsRoot) {
   EXPECT_THAT(trial.stats().notes(), Contains(HasSubstr("no sparks")));
 }
 
+// It must give the right answer.
+Duration time_on(const Program& program, size_t nodes, size_t evaluators = 1, Duration slice = 200us) {
+  Trial trial(program, nodes, slice, {}, 1, evaluators);
+  const Duration time = trial.finish();
+  EXPECT_EQ(trial.answer(), program.evaluate());
+  return time;
+}
+
 TEST(Scheduling, ASearchScales) {
   const Program program = workload("queens", {"11", "4"});
-  const Duration alone = Trial(program, 1).finish();
-  EXPECT_LT(Trial(program, 16).finish(), alone / 13);
+  aim_above("gain on 16 nodes", gain(time_on(program, 1), time_on(program, 16)), 13);
 }
 
 // The answer is in the sixth branch, so nodes that each kept to a branch would be at most six times faster.
-void expect_first_solution_to_scale(Duration slice) {
+// It takes 680, 440 or 340 ms on one node.
+TEST(Scheduling, ASearchForTheFirstSolutionScales) {
   const Program program = workload("clique", {"first", "200", "50", "11", "1", "2"});
-  const Duration alone = Trial(program, 1, slice).finish();
-  // The network's delays move one run by a tenth.
-  std::vector<Duration> times;
-  for (uint64_t seed = 1; seed <= 31; ++seed) times.push_back(Trial(program, 16, slice, {}, seed).finish());
-  std::ranges::sort(times);
-  EXPECT_LT(times[times.size() / 2], alone / 8);
-  // Nor may the median hide a run that kept to its branches.
-  EXPECT_LT(times.back(), alone / 6);
+  const Answer answer = program.evaluate();
+  for (const Duration slice : {400us, 258us, 200us}) {
+    const Duration alone = time_on(program, 1, 1, slice);
+    // The network's delays move one run by a tenth.
+    std::vector<double> gains;
+    for (uint64_t seed = 1; seed <= 31; ++seed) {
+      Trial trial(program, 16, slice, {}, seed);
+      gains.push_back(gain(alone, trial.finish()));
+      EXPECT_EQ(trial.answer(), answer);
+    }
+    std::ranges::sort(gains);
+    aim_above(fmt::format("median gain on 16 nodes, in slices of {} us", slice / 1us),
+              gains[gains.size() / 2], 8);
+    aim_above(fmt::format("least gain on 16 nodes, in slices of {} us", slice / 1us), gains.front(), 6);
+  }
 }
 
-TEST(Scheduling, ASearchForTheFirstSolutionScales) { expect_first_solution_to_scale(400us); }
-
-// It takes 440 ms on one node.
-TEST(Scheduling, SoDoesAShorterOne) { expect_first_solution_to_scale(258us); }
-
-TEST(Scheduling, AndAShorterOneStill) { KNOWN_BUG(expect_first_solution_to_scale(200us), "alone / 8"); }
-
-// The time on eight nodes, over that on one.
 double slowdown_of_grain(std::vector<std::string> arguments) {
   const Program program = workload("grain", std::move(arguments));
-  Trial spread(program, 8, 20us);
-  const double time = seconds(spread.finish());
-  EXPECT_EQ(spread.answer(), program.evaluate());
-  return time / seconds(Trial(program, 1, 20us).finish());
+  return gain(time_on(program, 8, 1, 20us), time_on(program, 1, 1, 20us));
 }
 
-TEST(Scheduling, AJobThatGainsNothingLosesUnderATenth) {
-  EXPECT_LT(slowdown_of_grain({"chain", "1000", "3000"}), 1.1);
+TEST(Scheduling, AJobThatGainsNothingLosesLittle) {
+  aim_below("time on 8 nodes over one", slowdown_of_grain({"chain", "1000", "3000"}), 1.1);
 }
 
-TEST(Scheduling, SoDoesOneWithTinySparks) {
+TEST(Scheduling, AWavefrontOfTinySparksLosesLittle) {
   const double slowdown = slowdown_of_grain({"wavefront", "500", "1"});
-  EXPECT_LT(slowdown, 20);
-  KNOWN_BUG(EXPECT_LT(slowdown, 1.1), "slowdown");
+  aim_below("time on 8 nodes over one, so far", slowdown, 20);
+  hope_below("time on 8 nodes over one", slowdown, 1.1);
 }
 
 // Every leaf runs for so long that it might be endless. A node that started one after another would hold
@@ -78,7 +82,7 @@ TEST(Scheduling, LongLeavesLeaveNoTail) {
   Trial trial(program, kNodes, 40ms);
   const Duration time = trial.finish();
   EXPECT_EQ(trial.answer().output, "14200\n");
-  EXPECT_LT(seconds(time), trial.stats().cpu_seconds() / kNodes * 1.05);
+  aim_below("time over that of an even split", seconds(time) * kNodes / trial.stats().cpu_seconds(), 1.05);
 }
 
 // A leaf takes over a second, so the job would wait for half a minute for the last one of the slow node.
@@ -95,7 +99,7 @@ TEST(Scheduling, AStragglerIsRelieved) {
   EXPECT_EQ(trial.answer().output, "2680\n");
 }
 
-TEST(Scheduling, SoIsOneWhoseProcessorIsSlow) {
+TEST(Scheduling, AStragglerWhoseProcessorIsSlowIsRelieved) {
   const Program program = workload("queens", {"10", "1"});
   const Duration usual = Trial(program, 4, 5ms).finish();
   Trial trial(program, 4, 5ms);
@@ -110,7 +114,7 @@ TEST(Scheduling, AChainOfSparksCostsLittleAndNoRepairs) {
   const Program program = workload("grain", {"chain", "1000", "3000"});
   const Duration alone = Trial(program, 1).finish();
   Trial trial(program, 8);
-  EXPECT_LT(trial.finish(), alone * 10 / 9);
+  aim_above("gain on 8 nodes", gain(alone, trial.finish()), 0.9);
   EXPECT_EQ(trial.answer(), program.evaluate());
   EXPECT_GT(trial.stats().sparks_stolen(), 0);
   EXPECT_EQ(trial.stats().repairs(), 0);
@@ -122,7 +126,7 @@ TEST(Scheduling, ANodeThatWaitsTakesTheProducers) {
   const Program program = workload("regroup", {"28", "7", "16"});
   const Duration alone = Trial(program, 1).finish();
   Trial trial(program, 8);
-  EXPECT_LT(trial.finish(), alone / 4);
+  aim_above("gain on 8 nodes", gain(alone, trial.finish()), 4);
   EXPECT_EQ(trial.answer(), program.evaluate());
 }
 
@@ -131,7 +135,7 @@ TEST(Scheduling, ShortRoundsLoseLittleByTryingToSpread) {
   const Program program = workload("relay", {"16", "400", "200"});
   const Duration alone = Trial(program, 1).finish();
   Trial trial(program, 8);
-  EXPECT_LT(trial.finish(), alone * 10 / 9);
+  aim_above("gain on 8 nodes", gain(alone, trial.finish()), 0.9);
   EXPECT_EQ(trial.answer(), program.evaluate());
   EXPECT_GT(trial.stats().sparks_stolen(), 0);
 }
@@ -145,8 +149,8 @@ TEST(Scheduling, APoolIsDealtBeforeItsSparksAreLent) {
   const Program program = hands("whole");
   const Duration alone = Trial(program, 1).finish();
   Trial trial(program, 8);
-  EXPECT_LT(trial.finish(), alone / 5);
-  EXPECT_LT(trial.stats().fetch_round_trips(), 128);
+  aim_above("gain on 8 nodes", gain(alone, trial.finish()), 5);
+  aim_below("round trips", trial.stats().fetch_round_trips(), 128);
   EXPECT_EQ(trial.answer(), program.evaluate());
 }
 
@@ -162,14 +166,12 @@ TEST(Scheduling, AHandMayBeEndlessOrFailBeyondWhatIsRead) {
 
 TEST(Threads, ASearchScales) {
   const Program program = workload("queens", {"11", "4"});
-  const Duration alone = Trial(program, 1).finish();
-  EXPECT_LT(Trial(program, 1, 200us, {}, 1, 16).finish(), alone / 14);
+  aim_above("gain on 16 threads", gain(time_on(program, 1), time_on(program, 1, 16)), 14);
 }
 
 TEST(Threads, ASearchForTheFirstSolutionScales) {
   const Program program = workload("clique", {"first", "200", "50", "11", "1", "2"});
-  const Duration alone = Trial(program, 1).finish();
-  EXPECT_LT(Trial(program, 1, 200us, {}, 1, 16).finish(), alone / 8);
+  aim_above("gain on 16 threads", gain(time_on(program, 1), time_on(program, 1, 16)), 8);
 }
 
 // Sparks are made row by row, so a row of them must block before any two can run side by side.
@@ -177,7 +179,7 @@ TEST(Threads, AWavefrontScales) {
   const Program program = workload("grain", {"wavefront", "40", "2000"});
   const Duration alone = Trial(program, 1).finish();
   Trial trial(program, 1, 200us, {}, 1, 8);
-  EXPECT_LT(trial.finish(), alone / 5);
+  aim_above("gain on 8 threads", gain(alone, trial.finish()), 5);
   EXPECT_EQ(trial.answer(), program.evaluate());
 }
 
@@ -193,7 +195,7 @@ TEST(Scheduling, AClusterLooksBeyondAShortBuffer) {
       Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/shapes/Main.hs", {"scouted", "2000"});
   const Duration alone = Trial(program, 1, 2ms).finish();
   Trial trial(program, 16, 2ms);
-  EXPECT_LT(trial.finish(), alone / 10);
+  aim_above("gain on 16 nodes", gain(alone, trial.finish()), 10);
   EXPECT_EQ(trial.answer(), program.evaluate());
 }
 
@@ -203,7 +205,7 @@ TEST(Scheduling, TinySparksMoveWithoutALoanEach) {
   Trial trial(program, 8);
   trial.finish();
   EXPECT_EQ(trial.answer(), program.evaluate());
-  EXPECT_GT(trial.stats().sparks_stolen(), 30000);
+  aim_above("sparks stolen", trial.stats().sparks_stolen(), 30000);
   EXPECT_LT(trial.stats().graph_bytes_sent(), trial.stats().sparks_stolen() * 4);
 }
 
@@ -211,7 +213,7 @@ TEST(Scheduling, EndlessAndGreedySparksStarveNothing) {
   const Program clean = workload("badsparks", {"held", "200000", "200", "0"});
   const Program spoiled = workload("badsparks", {"held", "200000", "200", "4"});
   Trial trial(spoiled, 4);
-  EXPECT_LT(trial.finish(), Trial(clean, 4).finish() * 3 / 2);
+  aim_below("time over that without them", gain(trial.finish(), Trial(clean, 4).finish()), 1.5);
   EXPECT_EQ(trial.answer().output, "17984\n");
 }
 
@@ -230,7 +232,7 @@ TEST(Scheduling, AThousandNodesWorkWithinASecond) {
   const Program program = workload("queens", {"16", "6"});
   Trial trial(program, 1000, 2ms);
   trial.network().run_for(1s);
-  EXPECT_GE(trial.nodes_at_work(), 900);
+  aim_above("nodes at work", trial.nodes_at_work(), 899);
 }
 
 TEST(Code, NobodySendsMoreThanEightCopiesThoughHoldersDieAndLie) {

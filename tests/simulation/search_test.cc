@@ -3,6 +3,7 @@
 
 #include <cstdlib>
 
+#include "simulation/targets.h"
 #include "simulation/trial.h"
 
 namespace lazuli::simulation {
@@ -88,7 +89,9 @@ TEST(Search, GivesTheSameAnswersInOrder) {
 TEST(Search, NodesShareTheBound) {
   const Program program = workload("tsp", {"12", "1"});
   const Duration alone = Trial(program, 1, 1ms).finish();
-  EXPECT_LT(Trial(program, kNodes, 1ms).finish(), alone / 4);
+  Trial trial(program, kNodes, 1ms);
+  aim_above("gain on 6 nodes", gain(alone, trial.finish()), 4);
+  EXPECT_EQ(trial.answer(), program.evaluate());
 }
 
 }  // namespace

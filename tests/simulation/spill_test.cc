@@ -4,8 +4,8 @@
 
 #include "graph/names/tables.h"
 #include "machine/spill/bales.h"
-#include "simulation/known_bug.h"
 #include "simulation/scratch_vault.h"
+#include "simulation/targets.h"
 #include "simulation/trial.h"
 #include "store/encoding.h"
 
@@ -63,6 +63,12 @@ class Spilling : public testing::Test {
     return root;
   }
 
+  void hope_to_fail_before_spilling(size_t bytes) {
+    const bool has_ended = find_root_after(bytes) == nullptr;
+    hope_below(fmt::format("jobs still running after spilling {} MiB", bytes / kMiB), has_ended ? 0 : 1, 1);
+    EXPECT_THAT(cluster_->answer().error, HasSubstr(has_ended ? "out of memory" : ""));
+  }
+
   SimWorker& root_after(size_t bytes) {
     SimWorker* root = find_root_after(bytes);
     LAZULI_CHECK(root != nullptr);
@@ -81,7 +87,7 @@ TEST_F(Spilling, ALoneNodeHoldsThunksOfFourTimesItsMemory) {
   start(1, 8 * kMiB, {"kept", "12", "3"});
   expect_right_answer();
   EXPECT_EQ(later_runs(), 0);
-  EXPECT_LT(counter("spilled_bytes"), 4 * 9 * kMiB);
+  aim_below("bytes spilled", counter("spilled_bytes"), 4 * 9 * kMiB);
   EXPECT_LT(counter("major_collections"), 4 * counter("spilled_bytes") / kMiB);
 }
 
@@ -103,7 +109,7 @@ TEST_F(Spilling, SoDoThoseOfAJobThatHasMadeParcels) {
   slice_ = 5us;
   start(1, 16 * kMiB, {"rings", "30000", "15"});
   expect_right_answer();
-  EXPECT_LT(counter("spilled_bytes"), 15'000 * 20'000);
+  aim_below("bytes spilled", counter("spilled_bytes"), 15'000 * 20'000);
 }
 
 TEST_F(Spilling, AlsoIfItHasDepositedALittle) {
@@ -111,7 +117,7 @@ TEST_F(Spilling, AlsoIfItHasDepositedALittle) {
   start(2, 4400 << 10, {"rings", "30000", "15"});
   expect_right_answer();
   EXPECT_GT(counter("deposited_bytes"), 0);
-  EXPECT_LT(counter("spilled_bytes"), 15'000 * 20'000);
+  aim_below("bytes spilled", counter("spilled_bytes"), 15'000 * 20'000);
 }
 
 // The tables of the bales that other nodes keep are such a reason.
@@ -149,8 +155,7 @@ TEST_F(Spilling, AJobThatPassesItsAllowanceFailsAndNamesIt) {
 TEST_F(Spilling, ALeakIntoAMapFailsLongBeforeItFillsItsAllowance) {
   slice_ = 5us;
   start(1, 8 * kMiB, {"leak", "1000000000", "0"});
-  const bool has_ended = find_root_after(64 * kMiB) == nullptr;
-  KNOWN_BUG(EXPECT_TRUE(has_ended), "has_ended");
+  hope_to_fail_before_spilling(64 * kMiB);
 }
 
 // About 190,000 entries fit. Whole bales cost each of them over 10 kB.
@@ -162,11 +167,10 @@ TEST_F(Spilling, ALeakIntoAMapFailsAfterMovingLittleForEachEntry) {
 }
 
 // About 110,000 entries fit.
-TEST_F(Spilling, SoDoesOneThatGoesOnToAnotherNode) {
+TEST_F(Spilling, ALeakThatGoesOnToAnotherNodeFailsAfterMovingLittleForEachEntry) {
   slice_ = 5us;
   start(2, 3 * kMiB / 2, {"leak", "1000000000", "0"});
-  const bool has_ended = find_root_after(size_t{110'000} * 2500) == nullptr;
-  KNOWN_BUG(EXPECT_TRUE(has_ended), "has_ended");
+  hope_to_fail_before_spilling(size_t{110'000} * 2500);
 }
 
 TEST_F(Spilling, AMapThatStopsJustShortOfItsAllowanceDoesNot) {
@@ -192,7 +196,7 @@ TEST_F(Spilling, AJobThatSucceedsHasHeldNoMoreThanMemoryAndDisk) {
   });
   expect_right_answer();
   EXPECT_LT(most_bytes, allowed_bytes + allowed_bytes / 8);
-  KNOWN_BUG(EXPECT_LE(most_bytes, allowed_bytes), "most_bytes");
+  hope_below("bytes held", most_bytes, allowed_bytes + 1);
 }
 
 // The list takes 93% of the limit.
@@ -210,7 +214,8 @@ TEST_F(Spilling, WithoutADiskItCollectsLessOften) {
   slice_ = 5us;
   start(1, 0, {"650000", "1000"}, "Hover.hs");
   expect_right_answer();
-  EXPECT_LT(counter("major_collections"), 100);  // It makes old garbage of 69 eighths of the limit.
+  aim_below("major collections", counter("major_collections"),
+            100);  // It makes old garbage of 69 eighths of the limit.
 }
 
 TEST_F(Spilling, ArraysThatOtherNodesHoldGoToo) {
@@ -255,7 +260,7 @@ TEST_F(Spilling, ArraysThatAreReadInTurnAreNotMovedForEachRead) {
   expect_right_answer();
   const uint64_t arrays_sent = cluster_->status().stats().graph_bytes_sent() / kArrayBytes;
   EXPECT_LT(arrays_sent, 2 * kReads);
-  KNOWN_BUG(EXPECT_LT(arrays_sent, kReads / 4), "arrays_sent");
+  hope_below("arrays sent", arrays_sent, kReads / 4.0);
 }
 
 TEST_F(Spilling, PlaceholdersDoNotFillANode) {

@@ -1,5 +1,6 @@
 // What tables cost beside other work and after a death, in virtual time.
 #include "sched/shards/letters.h"
+#include "simulation/targets.h"
 #include "simulation/trial.h"
 
 namespace lazuli::simulation {
@@ -19,7 +20,7 @@ TEST(Tables, SearchesThatNothingDemandsTakeNoMoreThanTheirShare) {
       EXPECT_TRUE(trial.answer().output.ends_with("50\n"));
       return seconds(took);
     };
-    EXPECT_LT(time("20"), 3 * time("0")) << discs;
+    aim_below(fmt::format("time over that without them, for {} discs", discs), time("20") / time("0"), 3);
   }
 }
 

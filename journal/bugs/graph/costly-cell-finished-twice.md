@@ -26,7 +26,7 @@ Also K32. A thunk without a path finished on two nodes if an attempt of `minimis
 | A task that awaited a verdict could not be split | Its attempt is overdue at once, which a search must always expect |
 | An overdue attempt that had entered the thunk went on, since another task had been waiting for it | It sleeps once those that need the thunk have been set aside |
 
-It costs such a search one dive, if it has to go on after all. The test is `Overruns.SoDoesAThunkThatASearchWaitsFor`. On real nodes, `TwiceInTrie.hs searched` finished it once in 43 jobs of 43.
+It costs such a search one dive, if it has to go on after all. The test is `Overruns.AThunkThatASearchWaitsForFinishesOnce`. On real nodes, `TwiceInTrie.hs searched` finished it once in 43 jobs of 43.
 
 ## A thunk in a large tree
 
@@ -49,7 +49,7 @@ Also K32, from the manual's limits. In a trie of a million entries, one that tak
 | `ones`, medium | 2.7 to 3.1 | 1.9 to 2.4 |
 | `chartparse`, medium | 2.0 to 3.2 | 3.0 to 3.5 |
 
-**Test.** `Overruns.SoDoesOneInALargeTree`.
+**Test.** `Overruns.AThunkInALargeTreeFinishesOnce`.
 
 ## A cheap thunk is no bug
 

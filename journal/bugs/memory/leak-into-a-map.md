@@ -32,4 +32,4 @@ That is open: a simulated job of 97,000 entries held 3.6% too much, and started 
 Old snapshots' bales are read as bales of one parcel.
 
 **Tests.** `Spilling.ALeakIntoAMapFailsAfterMovingLittleForEachEntry` moves 216 MB, or about 1.1 kB an entry. `Spilling.ALeakIntoAMapFailsLongBefore*` is expected to fail.
-Also `Spilling.AMapThatStopsJustShort*`, `Baling.*Parcel*` and `Baling.ClosingGaps*`. The simulator's chores make parcels. `Spilling.SoDoesOneThatGoesOnToAnotherNode` is expected to fail.
+Also `Spilling.AMapThatStopsJustShort*`, `Baling.*Parcel*` and `Baling.ClosingGaps*`. The simulator's chores make parcels. `Spilling.ALeakThatGoesOnToAnotherNode*` is expected to fail.

@@ -18,4 +18,4 @@ Taking sparks back at 0.3 was not tried: it would repeat expensive work on a mac
 
 **Cost.** A node that has recovered can miss the last sparks of a list for up to 5 s.
 
-**Tests.** That one, unchanged, and `Snapshots.AndThenHoldsUpNoRound`.
+**Tests.** That one, unchanged, and `Snapshots.ASlowRootThatHasHandedOverHoldsUpNoRound`.

@@ -16,7 +16,7 @@ victims that are busy answer late, so several of its requests were open. It now 
 | No part, no such request, and no lifelines or standing requests | 45.3 |
 | And 100 ms more for each answer | 42.2 |
 
-With another node slow, the job takes about 41.5. Tests: that one, unchanged, and `Snapshots.AndIsThenGivenNoPartAndFewSparksAtATime`.
+With another node slow, the job takes about 41.5. Tests: that one, unchanged, and `Snapshots.ASlowRootThatHasHandedOverIsGivenNoPart*`.
 
 **Its test was wrong.** It counted all ready tasks, and so those for other nodes' requests, which take 5 µs. Its seeds had been changed from 1 to 4 to three that show the part, and 8 of
 the first 34 failed, 3 among them. Found by the checker of the tests, a model. It now counts sparks, also those that wait, with the same limit and all seven seeds.
@@ -26,4 +26,4 @@ the first 34 failed, 3 among them. Found by the checker of the tests, a model. I
 | Not presumed slow | 0 | 4 | 56 |
 | Presumed slow | 52 | 7 | 1 |
 
-**Open.** So the slow node at times begins a second spark. That costs only time, and its cause has not been traced. `Snapshots.AndNeverTwo` is expected to fail.
+**Open.** So the slow node at times begins a second spark. That costs only time, and its cause has not been traced. `Snapshots.ASlowRootThatHasHandedOverIsGivenNoPart*` is expected to fail.

@@ -17,6 +17,6 @@ Now every part has its trees, and each keeps its slot at the new root, which giv
 
 **What is left.** On crowded cores the root [can miss the trie's recipe](../../lazy-tables.md) in its first moments, as it did in 9 of 35 jobs. After a restore all of those passed 100,000 copies, and none of the others passed 25.
 That made the test on real processes fail now and then. It now kills only the root of a job whose trie has so far travelled as a recipe, and still needs two such restores.
-`Laziness.AndThoughTheOtherNodesAreHeldUpAtTheStart` shows one way to miss the recipe, and is expected to fail. Whether crowded cores miss it that way was not traced.
+`Laziness.ATableTravelsAsItsRecipeThough*` shows one way to miss the recipe, and is expected to fail. Whether crowded cores miss it that way was not traced.
 
-**Tests.** `Laziness.SoItDoesAfterARestore`, `Laziness.TheTriesThatNodesHadGrown*` and `test_a_restored_trie_is_not_copied_thunk_by_thunk`.
+**Tests.** `Laziness.ATableTravelsAsItsRecipeAfterARestore`, `Laziness.TheTriesThatNodesHadGrown*` and `test_a_restored_trie_is_not_copied_thunk_by_thunk`.

@@ -11,6 +11,6 @@ a name that some call had brought did. Each part has its own copy of the name, s
 
 **What failed.** The first form took that field for the name, though a spill can put an entry of a bale there. Three seeds of 1,400 read a wild length, and the restores' tester, a model, saw it fail a run (loan-1). The ticket keeps the number too, for that case.
 
-**Tests.** `Snapshots.MemoEntriesThatEndAfterARestoreAreKept`: 7.95 virtual seconds before, 6.75 after, and 6.74 with no restore. `simulation_spilled_table_names` runs one of the three seeds.
+**Tests.** `Snapshots.MemoEntriesThatEndAfterARestoreAreKept`: 7.95 virtual seconds before, 6.75 after, and 6.74 with no restore. `Baling.AMemoEntryThatIsUnderWay*` sets that case up.
 
 **Cost.** A table lasts until its last entry ends. Finished entries are still in no snapshot.

@@ -20,4 +20,4 @@ from the least 256. When the first number passes twice the second, its entries a
 
 **Cost.** A write for each entry of such a call. One cache-like job took 24 s, against 15 s before, in one run each on crowded cores.
 
-**Tests.** `MemoOnDisk.*`, and for the other side `Memo.ACacheThatIsTooSmallFailsNoJob`. `Memo.ARecursionWhoseEntriesDoNotFitEndsSoon` and `MemoOnDisk.OneThatOutgrowsThatTooEndsSoon` are expected to fail.
+**Tests.** `MemoOnDisk.*`, and for the other side `Memo.ACacheThatIsTooSmallFailsNoJob`. `Memo.ARecursionWhoseEntriesDoNotFitEndsSoon` and `MemoOnDisk.ARecursionThatOutgrowsItsDiskToo*` are expected to fail.
