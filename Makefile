@@ -2,11 +2,12 @@
 #
 #   make           the optimised build: build/bin/lazuli
 #   make demo      a search on a local cluster
+#   make check     the quick tests: under five minutes on 32 cores
 #   make test      every test
 #   make install   into PREFIX
 #   make deb       build/lazuli_VERSION_ARCH.deb
 #   make dist      dist/lazuli, a folder that runs on machines without those packages
-#   make lint, make format, make sanitize, make fuzz, make bench, make clean
+#   make lint, make format, make sanitize, make fuzz, make bench, make targets, make clean
 
 BUILD ?= build
 PREFIX ?= /usr/local
@@ -27,11 +28,15 @@ GHC_PACKAGES := ghc libghc-parallel-dev
 NEED := packaging/install-packages
 CONFIGURE := cmake -G Ninja -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
   -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold $(CMAKE_FLAGS)
-CTEST := ctest --output-on-failure --no-tests=error --timeout 2400 -j $(JOBS)
+# No test takes over 40 minutes on 32 cores, and fewer cores get longer.
+CTEST := ctest --output-on-failure --no-tests=error --timeout $(shell echo $$((2400 * (31 / $(JOBS) + 1)))) -j $(JOBS)
+# What runs under this takes only idle cores, so it does not crowd a test that waits on a real clock.
+WHEN_IDLE := nice -n 19 $(shell chrt --idle 0 true 2>/dev/null && echo chrt --idle 0)
 COMMA := ,
 SOURCES = $(shell git ls-files '*.cc' '*.h')
 
-.PHONY: all configure demo test install deb dist lint format sanitize fuzz bench clean
+.PHONY: all configure packages demo test-programs check test install deb dist lint lint-format lint-python lint-types \
+  lint-includes lint-shell lint-tidy format sanitize sanitize-address sanitize-threads fuzz bench targets clean
 .NOTPARALLEL:
 
 all: configure
@@ -41,13 +46,22 @@ configure:
 	@$(NEED) $(BUILD_PACKAGES)
 	@test -f $(BUILD)/build.ninja || $(CONFIGURE) -B $(BUILD)
 
+# All that .ci/run needs.
+packages:
+	@$(NEED) $(BUILD_PACKAGES) $(TEST_PACKAGES) $(LINT_PACKAGES) $(SANITIZE_PACKAGES)
+
 demo: all
 	@echo "Counting the ways to place 15 queens, on a cluster with a thread for each core:"
 	@env -u LAZULI_CLUSTER $(BUILD)/bin/lazuli run bench/workloads/queens/Main.hs -- 15 4
 
-test: configure
+test-programs: configure
 	@$(NEED) $(TEST_PACKAGES)
 	ninja -C $(BUILD) -j $(JOBS)
+
+check: test-programs
+	$(CTEST) --test-dir $(BUILD) -L quick
+
+test: test-programs
 	$(CTEST) --test-dir $(BUILD)
 
 install: all
@@ -62,36 +76,54 @@ dist: all
 	cmake --install $(BUILD) --prefix dist/lazuli --strip
 	cmake --install $(BUILD) --prefix dist/lazuli --component libraries
 
-lint: all
+lint: configure
 	@$(NEED) $(LINT_PACKAGES)
+	@$(MAKE) --no-print-directory --keep-going lint-format lint-python lint-types lint-includes lint-shell lint-tidy
+
+lint-format:
 	@clang-format-19 --dry-run --Werror $(SOURCES)
+
+lint-python:
 	/usr/bin/python3 -m flake8
-	.ci/check-types
-	.ci/check-includes
 	! git grep -nE 'pytest\.(mark\.)?(skip|importorskip|xfail)' -- '*.py' ':!tests/cluster/known_bugs.py'
+
+lint-types:
+	.ci/check-types
+
+lint-includes:
+	.ci/check-includes
+
+lint-shell:
 	shellcheck .ci/run .ci/check-types .ci/check-includes $(NEED) packaging/postinst packaging/prerm packaging/nodes.sbatch
-	run-clang-tidy-19 -quiet -j $(JOBS) -p $(BUILD) '^$(CURDIR)/src/.*\.cc$$'
+
+lint-tidy:
+	ninja -C $(BUILD) -j $(JOBS) generated_headers
+	$(WHEN_IDLE) run-clang-tidy-19 -quiet -j $(JOBS) -p $(BUILD) '^$(CURDIR)/src/.*\.cc$$'
 
 format:
 	@$(NEED) clang-format-19 git
 	@clang-format-19 -i $(SOURCES)
 
-# sanitized FOLDER-SUFFIX, SANITIZERS, COMPONENTS: runs those components' unit tests. The long searches over seeds
-# are left to `make test`.
+# sanitized FOLDER-SUFFIX, SANITIZERS, COMPONENTS, MORE TARGETS, MORE TESTS: runs those components' unit tests. The long
+# searches over seeds are left to `make test`.
 define sanitized
+	@$(NEED) $(BUILD_PACKAGES) $(SANITIZE_PACKAGES)
 	test -f $(BUILD)-$(1)/build.ninja || $(CONFIGURE) -B $(BUILD)-$(1) -DLAZULI_SANITIZE=$(2)
-	ninja -C $(BUILD)-$(1) -j $(JOBS) $(addsuffix _test,$(3))
-	GTEST_FILTER='-*BrokenRule*' LAZULI_STORE_SEEDS=5 setarch -R $(CTEST) --test-dir $(BUILD)-$(1) -R '^unit\.($(subst $() ,|,$(3)))($$|\.)'
+	$(WHEN_IDLE) ninja -C $(BUILD)-$(1) -j $(JOBS) $(addsuffix _test,$(3)) $(4)
+	export GTEST_FILTER='-*BrokenRule*' LAZULI_STORE_SEEDS=5; \
+	tests='--test-dir $(BUILD)-$(1) -R ^unit[.]($(subst $() ,|,$(strip $(3))))($$|[.])$(5)'; set -f; \
+	$(WHEN_IDLE) setarch -R $(CTEST) $$tests -LE real_time; status=$$?; \
+	setarch -R $(CTEST) $$tests -L real_time && exit $$status
 endef
 
+sanitize: sanitize-address sanitize-threads
+
+sanitize-address:
+	$(call sanitized,asan,address$(COMMA)undefined,$(notdir $(wildcard tests/unit/*)),fuzzers simulate,|^fuzz[.]|^simulation$$)
+
 # ThreadSanitizer is for the components that start threads. It cannot follow generated code.
-sanitize:
-	@$(NEED) $(BUILD_PACKAGES) $(SANITIZE_PACKAGES)
-	$(call sanitized,asan,address$(COMMA)undefined,$(notdir $(wildcard tests/unit/*)))
-	ninja -C $(BUILD)-asan -j $(JOBS) fuzzers simulate
-	setarch -R $(CTEST) --test-dir $(BUILD)-asan -R '^(fuzz\.|simulation$$)'
-	$(call sanitized,tsan,thread,code heap machine $(notdir $(wildcard tests/unit/net tests/unit/worker tests/unit/node tests/unit/store tests/unit/replica)))
-	ninja -C $(BUILD)-tsan -j $(JOBS) codegen_test
+sanitize-threads:
+	$(call sanitized,tsan,thread,code heap machine net worker node store replica,codegen_test)
 	setarch -R $(BUILD)-tsan/bin/codegen_test --gtest_filter='Threads.*'
 
 # Every fuzzer at once, guided by coverage. Corpora and findings stay in $(BUILD)-fuzz.
@@ -106,5 +138,8 @@ bench: all
 	@$(NEED) $(GHC_PACKAGES)
 	bench/run.py --lazuli $(BUILD)/bin/lazuli $(BENCH)
 
+targets: test-programs
+	bench/targets.py --build $(BUILD) --jobs $(JOBS)
+
 clean:
-	rm -rf $(BUILD) $(BUILD)-asan $(BUILD)-tsan $(BUILD)-fuzz dist
+	rm -rf $(BUILD) $(BUILD)-asan $(BUILD)-tsan $(BUILD)-fuzz $(BUILD)-lint $(BUILD)-logs dist

@@ -2,7 +2,7 @@
 #
 #   CORES N            it keeps so many cores busy, and ctest leaves it those. The default is one
 #   PARTS N            a GoogleTest program runs as so many tests, NAME.0 and so on, side by side
-#   COST N             about how many seconds it takes, if that is minutes. The longest tests start first
+#   COST N             the tests with the highest start first. Give it to those that take minutes
 #   ENVIRONMENT A=B... variables to set
 #   LABELS ...         quick       `make check` runs it
 #                      real_time   it waits on a real clock, so it never runs at a low priority
@@ -47,7 +47,7 @@ endfunction()
 function(lazuli_unit_test component)
   if(component STREQUAL "store")
     set(options PARTS 8 LABELS unit quick)
-  elseif(component MATCHES "^(base|codegen|heap|machine|net|node|replica|worker)$")
+  elseif(component MATCHES "^(base|codegen|compiler|heap|machine|net|node|replica|worker)$")
     set(options CORES 2 LABELS unit quick real_time)
   else()
     set(options LABELS unit quick)

@@ -1,13 +1,9 @@
-# Each worker runs clusters of several processes, so there are fewer workers than cores.
-cmake_host_system_information(RESULT cores QUERY NUMBER_OF_LOGICAL_CORES)
-math(EXPR workers "(${cores} + 3) / 4")
-add_test(NAME cluster COMMAND /usr/bin/python3 -m pytest -q -n ${workers} -p no:cacheprovider
-                              --ignore ${CMAKE_CURRENT_SOURCE_DIR}/open ${CMAKE_CURRENT_SOURCE_DIR})
-# The tests of open bugs mostly wait. They run apart, since some of them crowd the machine.
-math(EXPR workers "(${cores} + 1) / 2")
-add_test(NAME open_bugs COMMAND /usr/bin/python3 -m pytest -q -n ${workers} -p no:cacheprovider
-                                ${CMAKE_CURRENT_SOURCE_DIR}/open)
-set_tests_properties(cluster open_bugs PROPERTIES ENVIRONMENT "LAZULI=${PROJECT_BINARY_DIR}/bin/lazuli" RUN_SERIAL ON)
+# Each worker runs clusters of several processes. The promises have the last quarter of the machine meanwhile.
+set(here ${CMAKE_CURRENT_SOURCE_DIR})
+lazuli_pytest(cluster SHARE 75 CORES_PER_WORKER 3 COST 900 ARGUMENTS --ignore ${here}/open --ignore ${here}/test_jobs.py ${here})
+lazuli_pytest(cluster_jobs SHARE 25 CORES_PER_WORKER 3 LABELS quick ARGUMENTS ${here}/test_jobs.py)
+# These mostly wait. They cannot run beside the first, which is as well, since some of them crowd the machine.
+lazuli_pytest(open_bugs SHARE 75 CORES_PER_WORKER 2 COST 700 ARGUMENTS ${here}/open)
 
 set(append _ZN6lazuli6worker6JobLog6appendESt17basic_string_viewIcSt11char_traitsIcEE)
 set(run_worker _ZN6lazuli6worker10run_workerERNS0_12SharedMemoryERKNS_10DescriptorES3_)

@@ -15,8 +15,8 @@ function(lazuli_fuzzer name runs)
   target_link_libraries(${name}_fuzz PRIVATE fuzz_driver)
   add_dependencies(${name}_fuzz lazuli-compile)
   add_dependencies(fuzzers ${name}_fuzz)
-  add_test(NAME fuzz.${name} COMMAND ${name}_fuzz -seed=1 -runs=${runs} -keep_seed=1 -reload=0 -use_cmp=0
-                                     -use_memmem=0 -verbosity=0 -detect_leaks=0)
+  lazuli_test(fuzz.${name} COMMAND ${name}_fuzz -seed=1 -runs=${runs} -keep_seed=1 -reload=0 -use_cmp=0
+                                   -use_memmem=0 -verbosity=0 -detect_leaks=0)
 endfunction()
 set_source_files_properties(driver.cc PROPERTIES COMPILE_OPTIONS -fsanitize=fuzzer-no-link)
 

@@ -1,2 +1,1 @@
-add_test(NAME programs COMMAND /usr/bin/python3 -m pytest -q -n auto -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR})
-set_tests_properties(programs PROPERTIES ENVIRONMENT "LAZULI=${PROJECT_BINARY_DIR}/bin/lazuli")
+lazuli_pytest(programs SHARE 50 CORES_PER_WORKER 1 COST 100 LABELS quick ARGUMENTS ${CMAKE_CURRENT_SOURCE_DIR})

@@ -1,2 +1,1 @@
-add_test(NAME promises COMMAND /usr/bin/python3 -m pytest -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR})
-set_tests_properties(promises PROPERTIES ENVIRONMENT "LAZULI=${PROJECT_BINARY_DIR}/bin/lazuli" RUN_SERIAL ON)
+lazuli_pytest(promises SHARE 25 CORES_PER_WORKER 4 COST 800 ARGUMENTS ${CMAKE_CURRENT_SOURCE_DIR})
