@@ -1,0 +1,87 @@
+// A machine whose heap a test writes as a snapshot does, or into which it loads one.
+#pragma once
+
+#include <mutex>
+
+#include "snapshot/heap_loader.h"
+#include "snapshot/heap_writer.h"
+#include "snapshot/writing.h"
+
+namespace lazuli::snapshot {
+
+struct Place : machine::Host {
+  explicit Place(size_t limit_bytes = size_t{256} << 20)
+      : machine({.heap = {.limit_bytes = limit_bytes}}, *this) {}
+  std::optional<std::string_view> input_chunk(uint64_t /*index*/) override { return ""; }
+
+  Value pair(Value first, Value second) {
+    const Value made = heap.allocate(Header::make(Kind::Constructor, 1, 2));
+    made.pointer(0) = first;
+    made.pointer(1) = second;
+    return made;
+  }
+
+  Value numbers(int64_t count) {
+    Value list;
+    while (count > 0) list = pair(Value::small_word(--count), list);
+    return list;
+  }
+
+  Value cell(Value contents, Value region) {
+    const Value made = heap.allocate(abi::kCell);
+    made.pointer(0) = contents;
+    made.pointer(1) = region;
+    return made;
+  }
+
+  wire::Summary write(const std::vector<Value>& kept, const Sink& sink,
+                      const std::vector<Value>& mentioned = {}) {
+    if (!builds_on_last) catalogue = {};
+    HeapWriter writer(
+        machine, [](Value remote) { return remote.pointers().empty() ? remote : remote.pointer(0); },
+        catalogue.tracts, threads);
+    for (const Value value : kept) writer.keep(value);
+    for (const Value value : mentioned) writer.mention(value);
+    writer.trace();
+    Output out(sink, catalogue, ++epoch, threads);
+    wire::Summary summary;
+    summary.set_heap_bytes(writer.write(out));
+    out.finish();
+    return summary;
+  }
+
+  std::string write(const std::vector<Value>& kept, const std::vector<Value>& mentioned = {}) {
+    std::string bytes;
+    std::mutex mutex;
+    const auto append = [&](std::string_view more) {
+      const std::scoped_lock lock(mutex);
+      bytes += more;
+    };
+    write(kept, append, mentioned);
+    return bytes;
+  }
+
+  LoadedHeap load(const std::string& bytes) { return load(std::vector{bytes}); }
+
+  LoadedHeap load(const std::vector<std::string>& files) {
+    Stock stock;
+    for (const std::string& file : files) {
+      stock.begin_file();
+      for (size_t at = 0; at < file.size(); at += 1001) stock.add(file.substr(at, 1001), nullptr);
+    }
+    Input in(stock, threads);
+    LoadedHeap loaded = load_heap(machine, in, spills);
+    in.finish();
+    return loaded;
+  }
+
+  machine::Machine machine;
+  heap::Heap& heap = machine.heap();
+  size_t threads = 1;
+  bool spills = false;
+  bool builds_on_last = false;
+  Catalogue catalogue;
+  uint32_t epoch = 0;
+};
+
+}  // namespace lazuli::snapshot
