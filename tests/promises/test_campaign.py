@@ -11,13 +11,18 @@ from known_bugs import machine_lacks
 from lab import ISOLATE
 
 
-def test_the_promises_hold_under_every_kind_of_fault(tmp_path):
+def run_isolated(script, tmp_path):
+    """Returns the path of its history."""
     probe = subprocess.run([*ISOLATE, "true"], capture_output=True, text=True)
     if probe.returncode != 0:
         machine_lacks(f"namespaces: {probe.stderr}")
     folder = tmp_path / "campaign"
-    done = subprocess.run([sys.executable, Path(__file__).with_name("campaign.py"), folder], timeout=1200,
+    done = subprocess.run([sys.executable, Path(__file__).with_name(script), folder], timeout=1200,
                           env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)})
     assert done.returncode == 0, f"the history and the logs are in {folder}"
-    counts = summary(Record(read(folder / "history.jsonl")))
+    return folder / "history.jsonl"
+
+
+def test_the_promises_hold_under_every_kind_of_fault(tmp_path):
+    counts = summary(Record(read(run_isolated("campaign.py", tmp_path))))
     assert counts["saved"] > 0 and counts["without_a_majority"] > 0, "the run tested too little"

@@ -14,7 +14,7 @@ Task<uint64_t> version_floor(const Ledger& ledger, Quorum& quorum) {
   const std::string key = key_of(Kind::kEpoch, Hash::of("version floor"));
   View view = co_await quorum.read({key});
   view.require_certain();
-  const Epoch epoch = ledger.epoch();
+  const Epoch& epoch = ledger.epoch();
   const uint64_t floor = std::max(epoch.version_floor(), view.records[key].rank());
   // An alarm has two numbers: one while it is raised, and the next once it has been accepted.
   const uint64_t losses = (view.loss_alarm() + 1) / 2;
