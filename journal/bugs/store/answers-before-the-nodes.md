@@ -4,7 +4,7 @@ It was among the known issues, with no test.
 
 | How it showed, after two disks were lost | Cause | Fix |
 | --- | --- | --- |
-| For some seconds deleted jobs showed, and revoked users got in | Replicas answered once merged, and a node offered one copy a second | Note [Hearing the nodes] in `src/store/services/hearing.h` |
+| For some seconds deleted jobs showed, and revoked users got in | Replicas answered once merged, and a node offered one copy a second | Replicas waited for the nodes, until [users had to be confirmed instead](../../backups.md) |
 | `get` failed for a program or an input over 16 KiB | A copy with the result had neither | It has all three |
 
 The wait is part of being merged, so every denial heeds it. A check where a user's request comes in would miss the replica that never stopped.

@@ -13,7 +13,7 @@ Cases: K6 and K22. Both were on record as limits.
 
 An earlier release would take the new outcome for a failure, so the database's version is now 3. The job's snapshot slots may have been closed for good, so the new run cannot count on any.
 
-**Credentials.** Nodes keep their ends: Note [Ended credentials] in `src/store/witness.h`. Giving back the revocation's own record was rejected: a restored store hands out lower serials again, so a late node would revoke a new credential and cancel its jobs.
+**Credentials.** Nodes kept their ends, until [users had to be confirmed instead](../../backups.md). Giving back the revocation's own record was rejected: a restored store hands out lower serials again, so a late node would revoke a new credential and cancel its jobs.
 The old one works from the restore until such a node has joined.
 At first a node was told only of the last credential, and only by the try that replaced it. The tester of these fixes, a model, showed both gaps (handover-2, handover-1). A user's record now lists its last 64 serials, and every try tells the nodes.
 

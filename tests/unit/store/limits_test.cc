@@ -1,5 +1,4 @@
-// Histories that the replicas which are left cannot tell from others. journal/bugs/store/limits-of-three.md
-// says why.
+// Histories that the replicas which are left cannot tell from others. docs/promises.md states these limits.
 #include "simulation/known_bug.h"
 #include "unit/store/data_world.h"
 
