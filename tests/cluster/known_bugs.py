@@ -1,4 +1,4 @@
-"""The two ways in which a test may end without passing. README.md lists the open bugs."""
+"""The two ways in which a test may end without passing. docs/known-issues.md lists the open bugs."""
 
 import pytest
 

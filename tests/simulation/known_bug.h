@@ -1,4 +1,4 @@
-// Marks the checks of bugs that are still open. README.md lists them.
+// Marks the checks of bugs that are still open. docs/known-issues.md lists them.
 #pragma once
 
 #include <fmt/format.h>
