@@ -237,10 +237,7 @@ void Epochs::found(const Round& round) {
   if (source)
     epoch.set_origin(epoch_of(*source) == 0 && source->backup() == 0 ? Epoch::UPGRADE : Epoch::RESTORE);
   if (epoch.origin() == Epoch::RESTORE) {
-    // Clocks that are behind the last floor must still give another one each time.
-    const uint64_t last = source->pedigree().epoch().version_floor();
-    const uint64_t now = middle_clock(round);
-    epoch.set_version_floor(now > last ? now : last + now);
+    epoch.set_version_floor(next_floor(source->pedigree().epoch().version_floor(), middle_clock(round)));
     epoch.set_loss_alarm(next_alarm(epoch.loss_alarm()));
   }
   spdlog::info("epoch {:016x} begins", epoch.id());

@@ -47,6 +47,11 @@
 
 namespace lazuli::store {
 
+// A floor for version numbers. A time that has not passed the last one must still give a new one each time.
+inline uint64_t next_floor(uint64_t last, uint64_t unix_ms) {
+  return unix_ms > last ? unix_ms : last + unix_ms;
+}
+
 class Epochs : public Gate {
  public:
   // `on_change` is called when a message that was refused may now be let in, and when the life has settled.

@@ -96,6 +96,30 @@ TEST(Epochs, EachRestoreOfOneBackupBeginsAnotherWithAHigherFloorAndTheAlarm) {
   }
 }
 
+TEST(Epochs, NoNumberIsUsedTwiceAfterADoubleLossAndRestoresWhateverOneClockSays) {
+  for (const Duration skew : {Duration(), Duration(24h)}) {
+    DataWorld world(1, 0);
+    std::set<uint64_t> numbers;
+    const auto put_two = [&] {
+      for (int each = 0; each < 2; ++each)
+        EXPECT_TRUE(numbers.insert(world.put("d", std::to_string(numbers.size())).version()).second);
+      world.network.run_for(1s);
+    };
+    put_two();
+    start_on(world, bare_files(world));
+    world.store.set_clock(0, skew);
+    world.restart_all([&](size_t replica) {
+      if (replica != 0) world.store.disk(replica).wipe();
+    });
+    put_two();
+    const Folders backups = bare_files(world);
+    for (int restore = 0; restore < 3; ++restore) {
+      put_two();
+      start_on(world, backups);
+    }
+  }
+}
+
 // The job is on two folders. Replicas crash every few milliseconds, and one of them loses its disk.
 TEST(Epochs, AnUpgradeLosesNothingWhereverItIsCutShort) {
   for (uint64_t seed = 1; seed <= 150; ++seed) {
