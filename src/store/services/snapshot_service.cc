@@ -118,7 +118,10 @@ Task<SnapshotService::Slots> SnapshotService::bequest_for(std::string user, cons
   const JobView made = co_await read_job(quorum_, job_id(user, commit));
   if (made.deleted || made.outcome || (made.job && made.job->resumes() != job.view())) co_return Slots();
   // An earlier try may have been cut short.
-  if (made.job) co_return co_await list(job);
+  if (made.job) {
+    const Slots inherited = co_await list(job_id(user, commit));
+    co_return co_await list(job, /*must_be_sure=*/inherited.empty());
+  }
 
   const JobView seen = co_await read_job(quorum_, job);
   if (!seen.deleted) seen.view.require_certain(seen.job.value_or(JobRecord()).witnesses());

@@ -203,5 +203,9 @@ TEST(Chaos, DataStaysForAsLongAsItsNameOrAJobHasIt) {
 
 TEST(Chaos, ASnapshotIsNotDeniedBesideAFullDisk) { DataChaos(4020023).suffer(Faults::kOfAllKinds); }
 
+TEST(Chaos, ARetriedResumeIsNotAcknowledgedWithoutItsSnapshot) {
+  DataChaos(300108).suffer(Faults::kOfMemory);
+}
+
 }  // namespace
 }  // namespace lazuli::store
