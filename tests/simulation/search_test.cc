@@ -86,6 +86,20 @@ TEST(Search, GivesTheSameAnswersInOrder) {
   }
 }
 
+// The first dive finds the answer, and every level leaves a sibling open.
+TEST(Search, AllocatesInProportionToDepth) {
+  for (const char* shape : {"left", "middle", "dear"}) {
+    const auto allocated = [&](const char* depth) {
+      Trial trial(Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/DeepSearch.hs", {shape, depth}), 1,
+                  10us);
+      trial.finish();
+      EXPECT_EQ(trial.answer().output, std::string(depth) + "\n");
+      return trial.stats().more().at("allocated_bytes");
+    };
+    EXPECT_LT(allocated("20000"), 6 * allocated("5000")) << shape;
+  }
+}
+
 TEST(Search, NodesShareTheBound) {
   const Program program = workload("tsp", {"12", "1"});
   const Duration alone = Trial(program, 1, 1ms).finish();

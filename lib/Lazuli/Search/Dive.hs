@@ -22,8 +22,8 @@ data Todo node
   | -- | A child's index and cost, and what is left among its own.
     Below !Int !Int [Todo node]
 
--- | The most that a node may cost: to beat the best solution, and to belong to this pass.
-data Limits = Limits !Int !Int
+-- | The most that a node may cost, to beat the best solution and to belong to this pass; and the most levels to descend.
+data Limits = Limits !Int !Int !Int
 
 -- | Both begin with the fuel left, and a cost that all nodes cut off by the ceiling are above.
 data Dive node
@@ -42,7 +42,7 @@ below index cost todos = [Below index cost todos]
 -- | Takes the limits, the most nodes to visit, the parent's cost, the first sibling's index, and the siblings.
 dive :: (node -> Int) -> (node -> Bool) -> (node -> [node]) -> Limits -> Int -> Int -> Int -> [node] -> Dive node
 {-# INLINE dive #-}
-dive bound isSolution children = \(Limits limit top) fuel0 ->
+dive bound isSolution children = \(Limits limit top maxLevels) fuel0 ->
   let go !_ !fuel !uncut !_ !_ [] = Closed fuel uncut
       go levels fuel uncut parent index nodes@(node : rest)
         | fuel == 0 || levels == 0 = Stopped fuel uncut Nothing (fresh index nodes)
@@ -58,10 +58,6 @@ dive bound isSolution children = \(Limits limit top) fuel0 ->
           kids = children node
           next left cut = go levels left cut parent (index + 1) rest
    in go maxLevels fuel0 maxBound
-
--- | Each level becomes a spark when a dive stops.
-maxLevels :: Int
-maxLevels = 256
 
 -- | A node whose list of children fails anywhere has no children.
 spine :: [a] -> ()

@@ -1,67 +1,55 @@
-{-# LANGUAGE BangPatterns #-}
-
 -- | A search that follows the definition: by cost, and then from the left. It evaluates nothing of a node that comes
 -- after the winner, so whatever fails here, never ends or fills the memory, is needed.
 module Lazuli.Search.InOrder (inOrder) where
 
 import Control.Parallel (pseq)
+import Data.List (foldl')
 import Lazuli.Search.Dive (Problem (..))
+
+-- | A node waits at its parent's cost until its own is needed.
+data Open node = Unbounded node | Bounded node
 
 inOrder :: Problem node -> Maybe node
 {-# NOINLINE inOrder #-}
-inOrder (Problem bound isSolution children _ root _ _) = go (single (Open minBound Root False root))
+inOrder (Problem bound isSolution children _ root _ _) = search (One minBound (Unbounded root))
   where
-    go Empty = Nothing
-    go (Queue _ (Open cost path isBounded node) left right)
-      | not isBounded = let own = max cost (bound node) in own `pseq` go (add (Open own path True node) others)
-      | isSolution node = Just node
-      | otherwise = go (branch 0 others (children node))
-      where
-        others = merge left right
-        branch !_ !queue [] = queue
-        branch index queue (child : rest) = branch (index + 1) (add (Open cost (step path index) False child) queue) rest
+    search None = Nothing
+    search row = either Just search (step row)
 
--- | A node waits at its parent's cost until its own is needed.
-data Open node = Open !Int !Path !Bool node
+    -- Gives the first node if it is a solution, and otherwise puts what follows from it in its place.
+    step None = Right None
+    step (Fork _ _ l r)
+      | least l <= least r = step l >>= \new -> Right $! append new r
+      | otherwise = step r >>= \new -> Right $! append l new
+    step (One cost (Unbounded node)) = let own = max cost (bound node) in own `pseq` Right (One own (Bounded node))
+    step (One cost (Bounded node))
+      | isSolution node = Left node
+      | otherwise = Right $! foldl' append None (map (One cost . Unbounded) (children node))
 
--- | A depth, an index, and the parent's path, which siblings share.
-data Path = Root | Step !Int !Int !Path
+-- | The open nodes from left to right, as the leaves of a balanced tree. A fork has its height and its least cost.
+data Row a = None | One !Int a | Fork !Int !Int !(Row a) !(Row a)
 
-depth :: Path -> Int
-depth Root = 0
-depth (Step count _ _) = count
+height, least :: Row a -> Int
+height (Fork h _ _ _) = h
+height _ = 0
+least (Fork _ cost _ _) = cost
+least (One cost _) = cost
+least None = maxBound
 
-step :: Path -> Int -> Path
-step parent index = Step (depth parent + 1) index parent
-
--- | No open node is above another, so the highest place at which their paths differ decides.
-isLeftOf :: Path -> Path -> Bool
-isLeftOf = go False
+append :: Row a -> Row a -> Row a
+append None b = b
+append a None = a
+append a b
+  | Fork h _ l r <- a, h > height b + 1 = balanced l (append r b)
+  | Fork h _ l r <- b, h > height a + 1 = balanced (append a l) r
+  | otherwise = fork a b
   where
-    go !soFar a@(Step m i above) b@(Step n j over)
-      | m > n = go soFar above b
-      | m < n = go soFar a over
-      | otherwise = go (if i == j then soFar else i < j) above over
-    go soFar _ _ = soFar
-
--- | A leftist heap, with the length of its right spine.
-data Queue node = Empty | Queue !Int !(Open node) !(Queue node) !(Queue node)
-
-single :: Open node -> Queue node
-single open = Queue 1 open Empty Empty
-
-add :: Open node -> Queue node -> Queue node
-add = merge . single
-
-merge :: Queue node -> Queue node -> Queue node
-merge Empty b = b
-merge a Empty = a
-merge a@(Queue _ x@(Open cost path _ _) left right) b@(Queue _ y@(Open other way _ _) near far)
-  | cost < other || (cost == other && path `isLeftOf` way) = join x left (merge right b)
-  | otherwise = join y near (merge a far)
-  where
-    join top one two
-      | spine one >= spine two = Queue (spine two + 1) top one two
-      | otherwise = Queue (spine one + 1) top two one
-    spine Empty = 0
-    spine (Queue count _ _ _) = count
+    balanced x y
+      | Fork h _ l r <- x, h > height y + 1 = case r of
+          Fork k _ p q | k > height l -> fork (fork l p) (fork q y)
+          _ -> fork l (fork r y)
+      | Fork h _ l r <- y, h > height x + 1 = case l of
+          Fork k _ p q | k > height r -> fork (fork x p) (fork q r)
+          _ -> fork (fork x l) r
+      | otherwise = fork x y
+    fork x y = Fork (1 + max (height x) (height y)) (min (least x) (least y)) x y
