@@ -32,6 +32,29 @@ The dive reads the bound once, at its start, and stops at each solution. So it i
 - Patience was first to be wall time. On a node that 40 jobs share, every dive would have been overdue. It counts running and
   blocked time only.
 
+## Deep searches
+
+A search whose first dive found the answer took 1.3 s at depth 4,000 and 21 s at 16,000. Every open level is a spark, and each read the best key from the board,
+compared its own path with it, and wrote it into its report.
+
+| Option | Why not, or why |
+| --- | --- |
+| Reports give only the bound that they assumed, and the root checks it | News that dies with its node makes the root discard a pass. It also needs a fast test of which side of the best path a node is on. Not built |
+| A key as an object of its own, beside the report | After a repair a reader could get one evaluation's report and another's key |
+| One spark for many levels | A bushy part at the bottom of a deep tree would get no sparks |
+| **The reader first tries to close the later part itself** | It knows that its best is on the left, so it needs a cost and no path. It stops after a node for every four steps of the paths, which is about what the spark would cost |
+
+A dive may now descend as far again as it is deep, since each dive handles whole paths too. Depth 120,000 takes 0.6 s. From depth 4,000 to 16,000 allocation
+grows from 4 to 34 MB, which is more than fourfold because the first round stops at 4,096 levels.
+
+The search in order compared paths in a heap. It now keeps the open nodes from left to right in a balanced tree with the least cost at each fork, and has no paths.
+
+## Sorted children
+
+`minimiseSorted` is `minimise` on the tree in which a node's children are its first child and its next sibling. Costs, ties, failures and infinite lists then follow
+from `minimise`'s own rules, and the runtime has nothing new. A Golomb ruler of ten marks takes 1.35 s of one core that way, 10 s with `minimise`, and 1.1 s with a
+loop by hand (single runs on a crowded machine). The price is that a list is split one sibling at a time, and not in halves.
+
 ## Between machines
 
 On 16 machines of 4 threads, 2 ms apart, with rounds that doubled from 32 ms, `tsp 20 1` was 7.9 times as fast as on one of them,

@@ -63,6 +63,18 @@ TEST(Search, MeetsItsDefinitionUnderFaults) {
   }
 }
 
+// As above, with infinite lists of children, and tails that fail or never end.
+TEST(Search, MeetsTheDefinitionForSortedChildrenUnderFaults) {
+  for (uint64_t seed = 0; seed < seeds(); seed += 2) {
+    const Program program = Program::compile(LAZULI_SOURCE_DIR "/tests/programs/library/search_sorted.hs",
+                                             {std::to_string(100 + 3 * seed), "3", "9", "1"});
+    const Answer expected = program.evaluate();
+    ASSERT_EQ(expected.error, "") << "seed " << seed;
+    ASSERT_THAT(expected.output, testing::Not(testing::HasSubstr("WRONG"))) << "seed " << seed;
+    ASSERT_EQ(answer_under_faults(program, seed / 2).output, expected.output) << "seed " << seed;
+  }
+}
+
 TEST(Search, FindsTheSameTourUnderFaults) {
   const Program program = workload("tsp", {"11", "1"});
   const Answer expected = program.evaluate();

@@ -5,7 +5,7 @@
 -- Two searches take turns, in rounds that grow fourfold, and share the best solution so far. The deep one goes
 -- depth first through the whole tree, and is the quicker on most. The wide one makes passes under a rising ceiling
 -- on cost, so it ends even if the tree, or a node's evaluation, does not. Whichever ends first has proved the answer.
-module Control.Parallel.Search (minimise, minimiseShowing) where
+module Control.Parallel.Search (minimise, minimiseShowing, minimiseSorted) where
 
 import Control.Parallel (pseq)
 import Data.Maybe (isNothing)
@@ -27,6 +27,19 @@ minimiseShowing :: (node -> String) -> (node -> Int) -> (node -> Bool) -> (node 
 {-# INLINE minimiseShowing #-}
 minimiseShowing display bound isSolution children root =
   solve (Problem bound isSolution children (dive bound isSolution children) root [] (Just display))
+
+-- | 'minimise', where a child's bound counts as at least that of each earlier sibling. So the first child that is pruned
+-- ends its list, which may be infinite.
+minimiseSorted :: (node -> Int) -> (node -> Bool) -> (node -> [node]) -> node -> Maybe node
+{-# INLINE minimiseSorted #-}
+minimiseSorted bound isSolution children root =
+  head <$> minimise (ofFirst minBound bound) (ofFirst False isSolution) branches [root]
+  where
+    -- A list stands for its first node. The later siblings hang below that, so they inherit its cost.
+    branches [] = []
+    branches (node : later) = [children node, later]
+    ofFirst none _ [] = none
+    ofFirst _ f (node : _) = f node
 
 solve :: Problem node -> Maybe node
 {-# NOINLINE solve #-}
