@@ -94,6 +94,7 @@ struct JobOptions {
   uint64_t memory_bytes = 0;
   double seconds = 0;
   double cpu_seconds = 0;
+  double snapshot_seconds = 0;
 };
 
 // After a submission: says so if its key named an earlier job. If `quiet`, only if that has no result.

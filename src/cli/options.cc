@@ -165,6 +165,12 @@ void JobOptions::add_to(CLI::App& parser) {
       ->type_name("SECONDS")
       ->check(number_between(0.001, 1e12))
       ->take_last();
+  parser
+      .add_option("--snapshot-every", snapshot_seconds,
+                  "The longest time between two snapshots, whatever they cost")
+      ->type_name("SECONDS")
+      ->check(number_between(0.001, 1e9))
+      ->take_last();
   parser.add_option("--user", user, "With the cluster key: whose job it is")->type_name("NAME");
 }
 
@@ -189,6 +195,7 @@ store::Submission JobOptions::submission(const Arguments& arguments) const {
   submission.limits.set_memory_bytes(memory_bytes);
   submission.limits.set_seconds(seconds);
   submission.limits.set_cpu_seconds(cpu_seconds);
+  submission.limits.set_snapshot_seconds(snapshot_seconds);
   return submission;
 }
 

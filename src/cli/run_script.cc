@@ -40,6 +40,8 @@ std::string options_of(const store::JobRecord& job) {
   if (limits.memory_bytes() > 0) options += fmt::format(" --memory {}", limits.memory_bytes());
   if (limits.seconds() > 0) options += fmt::format(" --time-limit {}", limits.seconds());
   if (limits.cpu_seconds() > 0) options += fmt::format(" --cpu-limit {}", limits.cpu_seconds());
+  if (limits.snapshot_seconds() > 0)
+    options += fmt::format(" --snapshot-every {}", limits.snapshot_seconds());
   if (!job.label().empty()) options += " " + shell_word("--label=" + job.label());
   return options;
 }

@@ -107,6 +107,9 @@ struct MemberOptions {
   bool single = false;
   bool is_preemptible = false;
   bool is_temporary = false;
+  double drain_seconds = seconds(node::kDefaultNotice);
+
+  [[nodiscard]] Duration notice() const { return std::chrono::duration_cast<Duration>(drain_seconds * 1s); }
 };
 
 // Secondary addresses too, which no route leaves from.
@@ -210,6 +213,7 @@ void serve_as_node(const MemberOptions& options, const net::ClusterConfig& confi
                          .machine_dir = options.machine_dir.empty() ? options.data_dir : options.machine_dir,
                          .snapshots_dir = options.server.snapshots_folder,
                          .is_preemptible = options.is_preemptible,
+                         .notice = options.notice(),
                          .listen = address,
                          .advertise = options.advertised(),
                          .emulation = options.server.emulation(),
@@ -254,6 +258,7 @@ std::vector<Supervised> plan_nodes(const MemberOptions& options, net::Address ad
     std::ranges::move(arguments_of(plans[index]), std::back_inserter(arguments));
     arguments.push_back("--machine-data=" + options.data_dir);
     if (options.is_preemptible) arguments.emplace_back("--preemptible");
+    arguments.push_back(fmt::format("--drain-seconds={}", options.drain_seconds));
     if (outside) arguments.push_back("--advertise=" + outside->str());
     nodes[index] = {name, std::move(arguments)};
     if (address.port != 0) ++address.port;
@@ -269,7 +274,8 @@ void run_nodes(const MemberOptions& options) {
   require_address_space();
   const net::Address address = first_node_address(options, config);
   std::vector<Supervised> nodes = plan_nodes(options, address);
-  if (options.metrics.empty()) return supervise(nodes);
+  const Duration grace = options.notice() + 1s;
+  if (options.metrics.empty()) return supervise(nodes, grace);
   net::allow_many_descriptors();
   std::map<std::string, NodeMetricsFile> files;
   for (Supervised& node : nodes)
@@ -279,7 +285,7 @@ void run_nodes(const MemberOptions& options) {
     for (const auto& [name, file] : files) std::ranges::move(file.load(name), std::back_inserter(metrics));
     return metrics;
   });
-  supervise(nodes);
+  supervise(nodes, grace);
 }
 
 // Others may share the folder that is given. Its own is only named here, since the disk may be full.
@@ -326,6 +332,11 @@ void add_server_commands(CLI::App& app) {
   node.options->server.add_memory_to(node.parser);
   node.parser.add_flag("--preemptible", node.options->is_preemptible,
                        "This machine may be taken away, so prefer others as roots");
+  node.parser
+      .add_option("--drain-seconds", node.options->drain_seconds,
+                  "The notice after SIGTERM, within which it hands its work over. The default is 30")
+      ->type_name("SECONDS")
+      ->check(number_between(0, 86400));
   node.parser.add_flag("--temporary", node.options->is_temporary,
                        "Keep data in a new folder within --data, and remove it at the end");
   node.parser.add_flag("--single", node.options->single, "Be one node, in this process")

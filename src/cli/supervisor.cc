@@ -16,7 +16,6 @@ namespace {
 constexpr Duration kYouth = 2s;
 constexpr Duration kFirstDelay = 100ms;
 constexpr Duration kLongestDelay = 10s;
-constexpr Duration kStopGrace = 30s;  // A node may take 27 s over its last snapshots.
 
 struct Child {
   const Supervised* spec = nullptr;
@@ -28,7 +27,7 @@ struct Child {
 
 class Supervisor {
  public:
-  explicit Supervisor(const std::vector<Supervised>& specs) {
+  Supervisor(const std::vector<Supervised>& specs, Duration grace) : grace_(grace) {
     for (const Supervised& spec : specs) children_.push_back({&spec});
     sigemptyset(&signals_);
     for (const int number : {SIGTERM, SIGINT, SIGCHLD}) sigaddset(&signals_, number);
@@ -40,7 +39,7 @@ class Supervisor {
 
   ~Supervisor() {
     signal_all(SIGTERM);
-    for (const Time deadline = now() + kStopGrace; std::ranges::any_of(children_, &Child::pid);) {
+    for (const Time deadline = now() + grace_; std::ranges::any_of(children_, &Child::pid);) {
       if (now() > deadline) signal_all(SIGKILL);
       next_signal();
       for (int status = 0; reap(status) != nullptr;) continue;
@@ -108,12 +107,13 @@ class Supervisor {
     }
   }
 
+  Duration grace_;
   std::vector<Child> children_;
   sigset_t signals_{};
 };
 
 }  // namespace
 
-void supervise(const std::vector<Supervised>& children) { Supervisor(children).run(); }
+void supervise(const std::vector<Supervised>& children, Duration grace) { Supervisor(children, grace).run(); }
 
 }  // namespace lazuli::cli

@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
+
 namespace lazuli::cli {
 
 struct Supervised {
@@ -12,9 +14,9 @@ struct Supervised {
 };
 
 // Starts a copy of this program for each entry, and again whenever one ends, waiting longer for one that
-// keeps dying young. On SIGTERM or SIGINT it passes SIGTERM on, and returns when all have ended. Throws
-// ExitError if a child's first run exits at once with an error, since its options must be wrong. Call it with
-// no other threads.
-void supervise(const std::vector<Supervised>& children);
+// keeps dying young. On SIGTERM or SIGINT it passes SIGTERM on, and returns when all have ended. It kills
+// those that take longer than `grace`. Throws ExitError if a child's first run exits at once with an error,
+// since its options must be wrong. Call it with no other threads.
+void supervise(const std::vector<Supervised>& children, Duration grace);
 
 }  // namespace lazuli::cli

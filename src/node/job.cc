@@ -82,7 +82,7 @@ void Job::on_control(const net::Peer& from, wire::Control control, Time now) {
       return gathering_.on_message(from, std::move(*control.mutable_snapshot()));
     case wire::Control::kGone:
       tree_.on_gone(from);
-      return forget(from, now);
+      return forget(from, /*has_left=*/true, now);
     case wire::Control::kAbort:
       if (!tree_.is_root() || !is_running()) return;
       crowded_bytes_ = control.abort().crowded_bytes();
@@ -107,10 +107,11 @@ void Job::on_message(net::Message message, Time now) {
 
 void Job::on_peer_lost(const net::Peer& peer, Time now) {
   if (tree_.roster().place_of(peer)) ++own_counters_["peers_lost"];
-  forget(peer, now);
+  forget(peer, /*has_left=*/false, now);
 }
 
-void Job::forget(const net::Peer& peer, Time now) {
+void Job::forget(const net::Peer& peer, bool has_left, Time now) {
+  gathering_.tell_if_child(peer, has_left);
   tree_.on_peer_lost(peer, now);
   gathering_.on_peer_lost(peer);
   tell_loss(peer, now);
@@ -402,14 +403,21 @@ bool Job::is_crowded_by_other_programs(Duration most_age) const {
 }
 
 void Job::drain(Time now) {
-  if (is_running() && now - start() >= kLeastAgeToHandOver) gathering_.ask_for_cut();
+  if (is_running() && (spec_.has_restore() || now - start() >= kLeastAgeToHandOver))
+    gathering_.give_notice(tally_.progress().stake_seconds());
   is_draining_ = true;
   wire::Order drain;
   drain.mutable_drain();
   order(drain, now);
 }
 
-bool Job::is_idle() const { return is_running() ? is_worker_idle_ && !owes_snapshot() : !tree_.is_root(); }
+// A host asks once it has a worker.
+bool Job::owes_snapshot() const {
+  return is_running() ? gathering_.awaits_leave()
+                      : phase_ == Phase::kLoading && gathering_.is_host() && !is_over_;
+}
+
+bool Job::is_idle() const { return !owes_snapshot() && (is_running() ? is_worker_idle_ : !tree_.is_root()); }
 
 void Job::send_gone(const net::Peer& to) {
   wire::Control control;

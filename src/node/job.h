@@ -66,8 +66,8 @@ class Job {
   // The root has ended the run, so nobody will speak of it for long.
   [[nodiscard]] bool has_ended_everywhere() const { return has_ended_everywhere_; }
   [[nodiscard]] bool is_idle() const;
-  // It is draining, and the snapshot that it has asked for is not finished here.
-  [[nodiscard]] virtual bool owes_snapshot() const { return is_running() && gathering_.owes_part(); }
+  // It is draining, and the root has neither ended the run nor let it go.
+  [[nodiscard]] virtual bool owes_snapshot() const;
   // Something has happened since serve() that it must see to.
   [[nodiscard]] bool is_due() const { return worker_ && (has_new_orders_ || !input_->empty()); }
   [[nodiscard]] bool is_root() const { return tree_.is_root(); }
@@ -133,7 +133,7 @@ class Job {
   void take_count(wire::Notice::Counted& counted, Time now);
   void send_gone(const net::Peer& to);
   void note_turns(Duration evaluated);
-  void forget(const net::Peer& peer, Time now);
+  void forget(const net::Peer& peer, bool has_left, Time now);
 
   const Context& context_;
   RunId run_;

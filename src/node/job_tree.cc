@@ -144,6 +144,11 @@ JobTree::Child* JobTree::find_child(const net::Peer& peer) {
   return found == children_.end() ? nullptr : &found->second;
 }
 
+const wire::Tally* JobTree::counters_of(const net::Peer& peer) {
+  const Child* child = find_child(peer);
+  return child == nullptr || child->is_lost || child->has_ended ? nullptr : &child->own;
+}
+
 void JobTree::on_report(const net::Peer& from, wire::Report report, Time now) {
   Child* child = find_child(from);
   if (child == nullptr) return;

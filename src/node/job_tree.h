@@ -78,6 +78,8 @@ class JobTree {
   [[nodiscard]] std::vector<net::Peer> children() const;
   // Its parent and its children, unless they are lost.
   [[nodiscard]] std::vector<net::Peer> relatives() const;
+  // The last counters of a child that has neither been lost nor ended, and otherwise null.
+  [[nodiscard]] const wire::Tally* counters_of(const net::Peer& peer);
   // The counters of every node below this one.
   [[nodiscard]] wire::Tally below() const;
 

@@ -277,6 +277,7 @@ void Node::remove_finished_jobs() {
 void Node::drain(Time now) {
   is_draining_ = true;
   store_.leave();
+  keeper_.drain();
   for (const auto& [run, job] : jobs_) job->drain(now);
 }
 

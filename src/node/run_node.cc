@@ -24,8 +24,10 @@ namespace {
 constexpr size_t kKeptMessageBytes = size_t{8} << 20;
 constexpr size_t kReserveBytes = size_t{32} << 20;
 constexpr Duration kShortageInterval = 1s;
+// For tasks that are not worth a hand-over to end by themselves.
 constexpr Duration kDrainTime = 2s;
-constexpr Duration kLastSnapshotTime = 25s;
+// Of the notice, for the farewells and for the process to end.
+constexpr Duration kExitTime = 1s;
 constexpr Duration kFarewellTime = 200ms;
 
 size_t bytes_from_environment(const char* name) {
@@ -170,9 +172,10 @@ void run_node(const NodeOptions& options, Zygote& zygote) {
   } while (!transport->run_until(node, should_stop, options.on_counters ? now() + 1s : kNever));
 
   spdlog::info("draining");
+  const Time deadline = now() + options.notice - std::min(kExitTime, options.notice / 2);
   node.drain(now());
-  transport->run_until(node, [&] { return node.is_drained(); }, now() + kDrainTime);
-  transport->run_until(node, [&] { return !node.owes_snapshot(); }, now() + kLastSnapshotTime);
+  transport->run_until(node, [&] { return node.is_drained(); }, std::min(now() + kDrainTime, deadline));
+  transport->run_until(node, [&] { return !node.owes_snapshot(); }, deadline);
   node.stop(now());
   transport->run_until(node, [&] { return !node.is_saving(); }, now() + kFarewellTime);
   transport->flush(kFarewellTime);

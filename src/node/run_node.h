@@ -13,6 +13,8 @@
 
 namespace lazuli::node {
 
+inline constexpr Duration kDefaultNotice = 30s;
+
 struct NodeCounters {
   size_t jobs = 0;
   size_t roots = 0;
@@ -30,6 +32,8 @@ struct NodeOptions {
   // Shared by all machines, for large snapshots. Empty for none.
   std::filesystem::path snapshots_dir;
   bool is_preemptible = false;
+  // From SIGTERM until it must have ended.
+  Duration notice = kDefaultNotice;
   // Port 0 picks a free port.
   net::Address listen;
   std::optional<net::Address> advertise;

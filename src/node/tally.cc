@@ -140,6 +140,7 @@ wire::Tally take_from_worker(wire::Tally claimed) {
   progress.set_sparks_waiting(claimed.progress().sparks_waiting());
   progress.set_waits_for_store(claimed.progress().waits_for_store());
   progress.set_live_bytes(claimed.progress().live_bytes());
+  progress.set_stake_seconds(claimed.progress().stake_seconds());
   progress.set_held_bytes(claimed.progress().held_bytes());
   return tally;
 }

@@ -1,6 +1,7 @@
 #include "policy/snapshots.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <tuple>
 
@@ -18,6 +19,11 @@ constexpr int kIntervalPerCost = 50;
 constexpr uint64_t kCreditBytes = uint64_t{64} << 20;
 constexpr int kIntervalPerElapsed = 3;
 constexpr Duration kIntervalPerReplicaByte = 500ns;
+// It leaves a minute of the promised ten for the snapshot itself.
+constexpr Duration kLongestInterval = 9min;
+constexpr size_t kMostUsefulThreads = 10;
+constexpr Duration kLeastRestoreTime = 250ms;
+constexpr Duration kLoadingPerByte = 4ns;
 
 // Deposits cannot fill the nodes quite evenly.
 constexpr double kDepositSlack = 1.0 / 8;
@@ -32,8 +38,7 @@ constexpr uint64_t kLeastPartWeight = uint64_t{64} << 20;
 Duration expected_cost(const SnapshotCost& last, uint64_t heap_bytes) {
   constexpr uint64_t kGuessBytes = uint64_t{16} << 20;
   constexpr Duration kGuessTime = 60ms;
-  constexpr int64_t kMostUsefulThreads = 10;
-  const Duration guess = kGuessTime / std::min(static_cast<int64_t>(last.threads), kMostUsefulThreads);
+  const Duration guess = kGuessTime / static_cast<int64_t>(std::min(last.threads, kMostUsefulThreads));
   const double growth = (static_cast<double>(heap_bytes) - static_cast<double>(last.heap_bytes)) /
                         static_cast<double>(last.heap_bytes + kGuessBytes);
   return last.evaluators + std::chrono::duration_cast<Duration>((last.evaluators + guess) * growth);
@@ -48,16 +53,37 @@ double sum_of(std::span<const uint64_t> bytes) { return std::accumulate(bytes.be
 
 }  // namespace
 
-Duration snapshot_interval(Duration age, const SnapshotCost& last, uint64_t heap_bytes) {
+Duration snapshot_interval(Duration age, const SnapshotCost& last, uint64_t heap_bytes,
+                           const LossRecord& losses) {
+  const Duration cost = std::max(last.evaluators, expected_cost(last, heap_bytes));
   if (last.elapsed == Duration{}) heap_bytes -= std::min(heap_bytes, kCreditBytes);
   Duration earning = kIntervalPerCost * std::max(last.evaluators, expected_cost(last, heap_bytes));
   // What the run has not spent is not spent all at once.
   if (last.spent) earning -= std::clamp(age - kIntervalPerCost * *last.spent, Duration{}, earning / 3 * 2);
   // The first may have come while the heap was being built, and the second need not write that again.
   if (last.is_first && heap_bytes <= kCreditBytes) earning = std::min(earning, 3 * age);
-  return std::max({kLeastInterval, std::min(age / kAgeParts, kLongestCheapInterval), earning,
-                   kIntervalPerElapsed * last.elapsed,
-                   kIntervalPerReplicaByte * static_cast<int64_t>(last.replica_bytes)});
+  Duration interval = std::max(
+      {std::min(age / kAgeParts, kLongestCheapInterval), earning, kIntervalPerElapsed * last.elapsed});
+  // Young's rule: snapshots then cost as much as the work that is lost between them.
+  if (const std::optional<Duration> between = losses.time_between_losses()) {
+    const auto best =
+        std::chrono::duration_cast<Duration>(std::sqrt(2 * seconds(cost) * seconds(*between)) * 1s);
+    interval = std::min(interval, std::max(best, 2 * last.evaluators));
+  }
+  if (losses.futile_runs > 0 && !last.spent) interval = std::min(interval, losses.futile_time / 2);
+  return std::max(
+      {kLeastInterval, interval, kIntervalPerReplicaByte * static_cast<int64_t>(last.replica_bytes)});
+}
+
+// The job gets some time for its work between them, however long they take.
+Duration longest_snapshot_interval(Duration asked, const SnapshotCost& last) {
+  const Duration longest = asked > Duration{} ? std::min(asked, kLongestInterval) : kLongestInterval;
+  return std::max(longest, last.evaluators + longest / 4);
+}
+
+Duration restore_time(uint64_t heap_bytes, size_t threads) {
+  return kLeastRestoreTime +
+         kLoadingPerByte * static_cast<int64_t>(heap_bytes / std::min(threads, kMostUsefulThreads));
 }
 
 Duration parting_patience(Duration work, Duration unsaved, const SnapshotCost& last, uint64_t heap_bytes) {
@@ -92,7 +118,8 @@ Duration patience_with_hosts(Duration work) { return patience_with_hindrances(wo
 Duration hindered_run_length(Duration so_far) { return std::clamp<Duration>(so_far / 2, 250ms, 15s); }
 
 Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint64_t> node_bytes,
-                      std::span<const size_t> homes, std::span<const uint64_t> disk_bytes) {
+                      std::span<const size_t> homes, std::span<const uint64_t> disk_bytes,
+                      uint64_t writers_bytes) {
   const bool have_disks = sum_of(disk_bytes) > 0;
   const size_t parts = part_bytes.size();
   const size_t nodes = node_bytes.size();
@@ -140,6 +167,7 @@ Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint
   if (is_overloaded || share > 0.5)
     placement.crowded_share = std::min(share + kDepositSlack, kMostCrowdedShare);
   if (is_overloaded && !have_disks && share + kDepositSlack / 2 > kMostCrowdedShare) placement.fits = false;
+  if (writers_bytes > 0 && sum_of(node_bytes) >= static_cast<double>(writers_bytes)) return placement;
   if ((nodes < parts && is_tight) || is_overloaded)
     placement.wait = 30s;
   else if (3 * nodes < 2 * parts && nodes + 1 < parts)

@@ -34,6 +34,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "policy/losses.h"
 
 namespace lazuli::policy {
 
@@ -57,7 +58,12 @@ struct SnapshotCost {
 
 // From one cut to the next, or from the run's start to its first. `age` is the run's, and `heap_bytes` what
 // its fullest node has now.
-Duration snapshot_interval(Duration age, const SnapshotCost& last, uint64_t heap_bytes = 0);
+Duration snapshot_interval(Duration age, const SnapshotCost& last, uint64_t heap_bytes = 0,
+                           const LossRecord& losses = {});
+// Whatever they cost. `asked` is the job's own limit, or 0.
+Duration longest_snapshot_interval(Duration asked, const SnapshotCost& last);
+// From the end of one run until the next evaluates, if it goes back to a snapshot with such a largest part.
+Duration restore_time(uint64_t heap_bytes, size_t threads);
 
 // For how long a job that is to stop should wait for a last snapshot. `work` is all of its time so far, and
 // `unsaved` is the part of that which is in no snapshot.
@@ -91,9 +97,11 @@ struct Placement {
   Duration wait{};  // For more nodes to join, after the last one has.
 };
 // Other things being equal, a part goes to its node in `homes`, if that is one. Nodes can spill what none has
-// room for, up to their `disk_bytes`, if those are given.
+// room for, up to their `disk_bytes`, if those are given. It waits for no more nodes once they have the
+// memory of those that wrote the parts, if that is given.
 Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint64_t> node_bytes,
-                      std::span<const size_t> homes = {}, std::span<const uint64_t> disk_bytes = {});
+                      std::span<const size_t> homes = {}, std::span<const uint64_t> disk_bytes = {},
+                      uint64_t writers_bytes = 0);
 
 struct Partnership {
   size_t wanted = 0;               // Copies, beside the writer's.

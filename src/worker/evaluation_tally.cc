@@ -1,7 +1,10 @@
 // A run's counters on one node.
 #include <algorithm>
+#include <limits>
 
 #include "code/code_place.h"
+#include "graph/names/tables.h"
+#include "graph/snapshots/innards.h"
 #include "machine/spill/bales.h"
 #include "worker/evaluation.h"
 
@@ -16,6 +19,12 @@ void describe_search(machine::Board& board, store::Stats& stats) {
   if (outlook->best_cost) search.set_best_cost(*outlook->best_cost);
   if (outlook->lower_bound) search.set_lower_bound(*outlook->lower_bound);
   if (outlook->best) search.set_best(*outlook->best);
+}
+
+// See Note [Stakes].
+double stake_seconds(const graph::Directory& directory, const sched::Tasks& tasks, Time now) {
+  const std::optional<Duration> work = directory.has_holds() ? std::nullopt : tasks.longest_work(now);
+  return work ? seconds(*work) : std::numeric_limits<double>::infinity();
 }
 
 }  // namespace
@@ -66,6 +75,7 @@ void Evaluation::count(wire::Tally& tally) {
   more("table_shards_lent", courier_.counters().shards_lent);
   more("table_bytes_sent", courier_.bytes_sent());
   more("table_spares_recalled", courier_.spares_recalled());
+  more("table_spares_lost", courier_.spares_lost());
   more("table_sources_shared", courier_.sources_shared());
   more("table_mail_missed", machine_.tables().misses());
   more("steal_requests", stealing.requests);
@@ -123,6 +133,8 @@ void Evaluation::count(wire::Tally& tally) {
   tally.mutable_progress()->set_top_sparks_done(top.done);
   tally.mutable_progress()->set_sparks_waiting(scheduler_.sparks().size());
   tally.mutable_progress()->set_waits_for_store(guard_.is_waiting() && guard_.spiller().is_disk_full());
+  tally.mutable_progress()->set_stake_seconds(
+      stake_seconds(global_heap_.innards().tables.directory, scheduler_.tasks(), context_.clock.read(now_)));
   tally.mutable_progress()->set_live_bytes(live_bytes);
   tally.mutable_progress()->set_held_bytes(std::max(live_bytes, machine_.heap().old_bytes()));
 }

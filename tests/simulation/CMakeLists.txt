@@ -68,6 +68,7 @@ function(scripted_tests subject)
   lazuli_test(${subject} PARTS ${tests_PARTS} COST ${tests_COST} LABELS ${tests_LABELS} COMMAND ${subject}_test)
 endfunction()
 
+scripted_tests(churn PARTS 3)
 scripted_tests(delivery LABELS quick targets)
 scripted_tests(laziness LABELS quick targets)
 scripted_tests(lone_node LABELS quick targets)

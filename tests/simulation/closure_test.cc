@@ -4,6 +4,7 @@
 #include "graph/names/tables.h"
 #include "graph/protocol/demands.h"
 #include "machine/spill/bales.h"
+#include "simulation/repairs_only.h"
 #include "simulation/snapshot_site.h"
 
 namespace lazuli::simulation {
@@ -84,7 +85,15 @@ class LostDeposits : public testing::Test {
   size_t keeper_ = 0;
 };
 
-TEST_F(LostDeposits, TheirKeepersDeathCostsTwoRollbacks) {
+TEST_F(LostDeposits, TheirKeepersDeathCostsOneRollback) {
+  site_.network().crash(site_.address(keeper_));
+  site_.finish();
+  EXPECT_EQ(site_.status().stats().restarts(), 0);
+  EXPECT_EQ(later_runs(site_.status().stats()), 1);
+}
+
+TEST_F(LostDeposits, ARepairOfTheirKeepersDeathCostsTwoRollbacks) {
+  const RepairsOnly repairs_only;
   site_.network().crash(site_.address(keeper_));
   expect_return_to_sound_snapshot();
 }
@@ -95,6 +104,7 @@ TEST_F(LostDeposits, SoDoesALinkThatBreaksAndIsMended) {
 }
 
 TEST_F(LostDeposits, AReplicaThatIsAwayExcusesNoSnapshot) {
+  const RepairsOnly repairs_only;
   site_.network().crash(site_.replicas().back());
   site_.network().crash(site_.address(keeper_));
   expect_return_to_sound_snapshot();
@@ -102,6 +112,7 @@ TEST_F(LostDeposits, AReplicaThatIsAwayExcusesNoSnapshot) {
 
 // Snapshots are taken both before the repair and during it.
 TEST(Closure, ARepairThatDoesNotFitCostsNoStartFromMain) {
+  const RepairsOnly repairs_only;
   const Program program =
       Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/Remade.hs", {"600000", "2000000"});
   SnapshotSite site(program,

@@ -5,6 +5,7 @@
 
 #include "base/file.h"
 #include "code/block.h"
+#include "simulation/repairs_only.h"
 #include "simulation/targets.h"
 #include "simulation/trial.h"
 
@@ -83,6 +84,7 @@ TEST_P(HotThunk, ItsEvaluatorMayDie) {
 }
 
 TEST_P(HotThunk, ItsRelaysMayDieHalfWay) {
+  const RepairsOnly repairs_only;
   const size_t evaluator = await_evaluator();
   for (int deaths = 0; deaths < 6; ++deaths) {
     std::optional<size_t> relay;

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/file.h"
+#include "simulation/repairs_only.h"
 #include "simulation/scratch_vault.h"
 #include "simulation/targets.h"
 #include "simulation/trial.h"
@@ -144,6 +145,7 @@ TEST(Snapshots, AJobGetsOnThoughEveryRootDiesYoung) {
 }
 
 TEST(Snapshots, RoundsOutliveAnotherNodeAndThenTheRoot) {
+  const RepairsOnly repairs_only;
   const Program program = workload("share", {"rounds", "1", "8", "30"});
   const auto time = [&](bool kills_root) {
     Trial trial(program, 4, 10ms, {}, 1, 4);

@@ -7,6 +7,7 @@
 #include "machine/failure.h"
 #include "memo/audit.h"
 #include "policy/eager.h"
+#include "policy/losses.h"
 #include "simulation/cluster.h"
 #include "simulation/observer.h"
 #include "simulation/scratch_vault.h"
@@ -454,6 +455,10 @@ Verdict run_scenario(uint64_t seed, const Shape& shape, Faults faults, const Ann
     constexpr std::array kMixture{Faults::kNone, Faults::kOneKill, Faults::kAny, Faults::kAny, Faults::kAny};
     faults = kMixture.at(std::mt19937_64(~seed)() % kMixture.size());
   }
+  // Few of these jobs are old enough to choose to go back. A single kill is there to try the repairs.
+  using enum Switch::Setting;
+  const bool is_forced = std::mt19937_64(seed + 7)() % 3 == 0;
+  policy::kGoingBack.set(faults == Faults::kOneKill ? kOff : is_forced ? kOn : kDefault);
   if (faults != Faults::kOneKill) return Scenario(seed, shape, faults).run(announce);
   Verdict clean = Scenario(seed, shape, Faults::kNone).run(announce);
   return clean.problem.empty() ? Scenario(seed, shape, faults, clean.time).run(announce) : clean;

@@ -111,6 +111,10 @@ std::vector<std::pair<PeerId, Entry>> Directory::holds() const {
   return holds;
 }
 
+bool Directory::has_holds() const {
+  return std::ranges::any_of(pages_, [](const auto& page) { return page && page->mask(Flag::Pinned) != 0; });
+}
+
 std::vector<Entry> Directory::entries() const {
   std::vector<Entry> bound;
   for_each(Flag::Bound, [&](Entry entry) { bound.push_back(entry); });

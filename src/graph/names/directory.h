@@ -159,6 +159,7 @@ class Directory {
   }
   void release(Entry entry, PeerId peer);
   [[nodiscard]] std::vector<std::pair<PeerId, Entry>> holds() const;
+  [[nodiscard]] bool has_holds() const;
   void cache(Entry entry);
   // Drops what has not been cached again since the last call.
   void age_cache();

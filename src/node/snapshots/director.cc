@@ -49,6 +49,12 @@ size_t home_of(const store::SnapshotPart& part, const std::vector<net::Peer>& no
          nodes.begin();
 }
 
+store::Snapshot outline_of(const store::Snapshot& snapshot) {
+  store::Snapshot outline;
+  for (const store::SnapshotPart& part : snapshot.parts()) (*outline.add_parts() = part).clear_bytes();
+  return outline;
+}
+
 }  // namespace
 
 Director::Director(const Context& context, const store::RootOrder& order, wire::Spec& spec, JobTree& tree,
@@ -72,6 +78,7 @@ Director::Director(const Context& context, const store::RootOrder& order, wire::
       rested_since_(tree.start()),
       patience_(kFirstPatience),
       cost_{.threads = context.settings.evaluators},
+      departures_(lessons_, tree.start()),
       committed_cut_at_(tree.start()) {
   if (is_first_run_ && !order.resumes()) return;
   state_ = State::kListing;
@@ -81,8 +88,9 @@ Director::Director(const Context& context, const store::RootOrder& order, wire::
 }
 
 Time Director::step(Time now, bool is_running) {
+  hear_departures(now);
   const Time next = advance(now, is_running);
-  if (!is_restoring()) return next;
+  if (!is_restoring()) return std::min(next, should_end() ? kNever : departures_.next_look());
   if (now >= next_report_) {
     has_news_ = true;
     next_report_ = now + 1s;
@@ -96,6 +104,7 @@ Time Director::advance(Time now, bool is_running) {
   if (state_ == State::kLoading) return load(now, is_running);
   if (state_ == State::kHindered) return endure_hindrance(now);
 
+  if (is_running) evaluates_since_ = std::min(evaluates_since_, now);
   std::optional<wire::Gathered> answer = gathering_.take_answer();
   if (answer && state_ == State::kCutting) commit(std::move(*answer), now);
   if (state_ == State::kCutting && now >= cut_at_ + patience_) {
@@ -107,6 +116,7 @@ Time Director::advance(Time now, bool is_running) {
     end_cut(*refusal, now);
     if (refusal->empty()) fruitless_cuts_ = 0;
   }
+  weigh_losses(now);
   if (state_ == State::kResting && is_running) return rest(now);
   return state_ == State::kCutting ? cut_at_ + patience_ : kNever;
 }
@@ -136,9 +146,14 @@ void Director::choose(std::vector<store::SnapshotSlot> slots) {
   for (const store::SnapshotSlot& slot : slots) {
     if (std::ranges::count(passed_over, slot.rank()) > 0) lessons_.add_passed_over(slot.rank());
   }
+  const bool has_sound_choice =
+      lessons_.shuns_doubts() && !slots.empty() && !slots.back().snapshot().is_doubtful() &&
+      std::ranges::count(passed_over, slots.back().rank()) == 0 &&
+      policy::may_restore(troubles_, slots.back().snapshot().troubles(), /*is_newest=*/false);
   for (store::SnapshotSlot& slot : slots) {
     if (std::ranges::count(passed_over, slot.rank()) > 0) continue;
     const store::Snapshot& snapshot = slot.snapshot();
+    if (snapshot.is_doubtful() && has_sound_choice) continue;
     const bool needs_other_key = !snapshot.key_name().empty() &&
                                  snapshot.key_name() != context_.vault.key_name() &&
                                  std::ranges::any_of(snapshot.parts(), &store::SnapshotPart::has_file);
@@ -155,7 +170,10 @@ void Director::choose(std::vector<store::SnapshotSlot> slots) {
     source_rank_ = slot.rank();
     is_in_doubt_ = snapshot.is_doubtful() && &slot != &slots.back();
     const store::Snapshot& fallback = snapshot.is_doubtful() ? slots.back().snapshot() : snapshot;
-    if (!fallback.is_doubtful()) sound_work_ = duration_of(fallback.work_seconds());
+    if (!fallback.is_doubtful()) {
+      sound_work_ = duration_of(fallback.work_seconds());
+      fallback_ = outline_of(fallback);
+    }
     source_ = std::move(*slot.mutable_snapshot());
     saved_work_ = duration_of(source_.work_seconds());
     if (!is_first_run_) ++rollbacks_;
@@ -168,11 +186,14 @@ void Director::choose(std::vector<store::SnapshotSlot> slots) {
   has_lost_inheritance_ = is_first_run_;
 }
 
-policy::Placement Director::place_on(const std::vector<net::Peer>& nodes) const {
+policy::Placement Director::place_on(const store::Snapshot& snapshot,
+                                     const std::vector<net::Peer>& nodes) const {
   std::vector<uint64_t> part_bytes;
   std::vector<size_t> homes;
-  for (const store::SnapshotPart& part : source_.parts()) {
+  uint64_t writers_bytes = 0;
+  for (const store::SnapshotPart& part : snapshot.parts()) {
     part_bytes.push_back(part.heap_bytes());
+    writers_bytes += part.room_bytes();
     homes.push_back(part.has_file() ? home_of(part, nodes) : SIZE_MAX);
   }
   const uint64_t job_bytes = spec_.limits().memory_bytes() == 0 ? UINT64_MAX : spec_.limits().memory_bytes();
@@ -185,7 +206,7 @@ policy::Placement Director::place_on(const std::vector<net::Peer>& nodes) const 
     disk_bytes.push_back(disk_allowance(spec_.limits().memory_bytes(), memory_bytes,
                                         odd != nullptr ? odd->disk_bytes() : context_.settings.disk_bytes));
   }
-  return policy::place_parts(part_bytes, node_bytes, homes, disk_bytes);
+  return policy::place_parts(part_bytes, node_bytes, homes, disk_bytes, writers_bytes);
 }
 
 const store::OddNode* Director::oddity_of(const net::Peer& node) const {
@@ -206,26 +227,31 @@ bool Director::is_slow_host(const net::Peer& node) const {
   return node != context_.transport.self() && node.bytes() == lessons_.slow_host();
 }
 
-Time Director::place(Time now) {
+std::vector<net::Peer> Director::present_nodes() const {
   const sched::Roster& roster = tree_.roster();
   std::vector<net::Peer> all;
   for (size_t place = 0; place < roster.size(); ++place) {
     if (place == 0 || roster.is_present(place)) all.push_back(roster.at(place));
   }
+  return all;
+}
+
+Time Director::place(Time now) {
+  const std::vector<net::Peer> all = present_nodes();
   if (all.size() > nodes_seen_) last_joined_ = now;
   nodes_seen_ = std::max(nodes_seen_, all.size());
   std::vector<net::Peer> nodes = all;
   std::erase_if(nodes, std::bind_front(&Director::is_poor_host, this));
-  policy::Placement placement = place_on(nodes);
+  policy::Placement placement = place_on(source_, nodes);
   if (!placement.fits && nodes.size() < all.size()) {
     lessons_.clear_unfit_hosts();
     nodes = all;
-    placement = place_on(nodes);
+    placement = place_on(source_, nodes);
   }
   // Started tasks cannot leave their host.
   if (std::vector<net::Peer> quick = nodes;
       std::erase_if(quick, std::bind_front(&Director::is_slow_host, this)) > 0) {
-    if (policy::Placement without = place_on(quick); without.fits && without.wait == Duration{}) {
+    if (policy::Placement without = place_on(source_, quick); without.fits && without.wait == Duration{}) {
       nodes = std::move(quick);
       placement = std::move(without);
     }
@@ -342,7 +368,7 @@ bool Director::excuse_want_of_room(Time now) {
 
 std::string Director::reason_to_end() const {
   if (has_moved_) return context_.settings.name + ", which ran its main, was far slower than the other nodes";
-  if (!load_obstacle_) return {};
+  if (!load_obstacle_) return recalled_since_;
   return (state_ == State::kFailed ? "a snapshot was passed over: " : "its snapshot had to wait: ") +
          load_obstacle_->reason();
 }
@@ -351,6 +377,7 @@ void Director::announce(uint32_t epoch) {
   wire::Cut cut;
   cut.set_epoch(epoch);
   cut.set_may_join(state_ != State::kLoading);
+  cut.set_settled_epoch(settled_epoch_);
   cut.set_probes(slowness_.probes());
   if (epoch > kLoadingEpoch) files_.describe(cut);
   tree_.set_cut(cut);
@@ -360,6 +387,7 @@ void Director::announce(uint32_t epoch) {
 void Director::on_counted(const store::Stats& own, const store::Stats& all, Time now) {
   fullest_bytes_ =
       std::max(fullest_bytes_, static_cast<uint64_t>(store::counter(all, "max_node_live_bytes")));
+  note_counters(all, now);
   const auto use_in = [](const store::Stats& stats) {
     return policy::SlowRoot::Use{store::counter(stats, "core_seconds_wanted"),
                                  store::counter(stats, "core_seconds_had")};
@@ -386,19 +414,23 @@ void Director::part() {
   if (state_ == State::kResting) gathering_.ask_for_cut();
 }
 
-Time Director::next_cut() const {
+Time Director::next_cut(Time now) const {
   // A test's own grows too, or a long run would do little else.
   constexpr int kAgeParts = 8;
   const Duration age = rested_since_ - tree_.start();
   const std::optional<Duration>& least = context_.settings.snapshots.interval;
   const Duration interval =
-      least ? std::max(*least, age / kAgeParts) : policy::snapshot_interval(age, cost_, fullest_bytes_);
-  return std::max(earliest_cut_, cut_at_ + interval * back_off_);
+      least ? std::max(*least, age / kAgeParts)
+            : policy::snapshot_interval(age, cost_, fullest_bytes_, departures_.record(now));
+  const Time due = departures_.earliest_cut(std::max(earliest_cut_, cut_at_ + interval * back_off_));
+  const Duration asked = bounded_duration(spec_.limits().snapshot_seconds());
+  if (least && asked == Duration{}) return due;
+  return std::min(due, cut_at_ + policy::longest_snapshot_interval(asked, cost_));
 }
 
 Time Director::rest(Time now) {
   const Time due =
-      gathering_.is_cut_wanted() ? std::min(next_cut(), cut_at_ + kLeastWantedInterval) : next_cut();
+      gathering_.is_cut_wanted() ? std::min(next_cut(now), cut_at_ + kLeastWantedInterval) : next_cut(now);
   if (now < due) return due;
   state_ = State::kCutting;
   cut_at_ = now;
@@ -429,12 +461,14 @@ void Director::commit(wire::Gathered gathered, Time now) {
   snapshot.set_purpose(purpose_);
   snapshot.set_key_name(context_.vault.key_name());
   snapshot.mutable_parts()->Swap(&parts);
+  leave_out_room_of_leavers(snapshot);
   snapshot.set_printed_bytes(source_.printed_bytes() + gathering_.own_summary().output_bytes());
   snapshot.set_key_ranges(source_.key_ranges() + tree_.roster().size());
   snapshot.set_troubles(probation_ > 0 ? troubles_ - 1 : troubles_);
   snapshot.set_is_doubtful(offered_doubtful_);
   snapshot.set_work_seconds(source_.work_seconds() + seconds(cut_at_ - tree_.start()));
   offered_work_ = duration_of(snapshot.work_seconds());
+  offered_ = outline_of(snapshot);
   offered_heap_bytes_ = 0;
   for (const store::SnapshotPart& part : snapshot.parts()) offered_heap_bytes_ += part.heap_bytes();
   cost_.replica_bytes = snapshot.ByteSizeLong() + snapshot.printed_bytes() % store::kChunkBytes;
@@ -457,11 +491,15 @@ void Director::on_committed(Time now) {
   heap_bytes_ = offered_heap_bytes_;
   saved_work_ = offered_work_;
   unsound_commits_ = offered_sound_ ? 0 : unsound_commits_ + 1;
-  if (offered_sound_) sound_work_ = saved_work_;
+  if (offered_sound_) {
+    sound_work_ = saved_work_;
+    fallback_ = std::move(offered_);
+  }
   if (!offered_sound_ && unsound_commits_ % policy::kDoubtsPerCensus == 0) gathering_.order_census(now);
   has_moved_ = tree_.cut().epoch() == moving_epoch_;
   lessons_.set_slow_host(has_moved_ ? context_.transport.self().bytes() : "");
   hindered_ = {};
+  lessons_.clear_shuns_doubts();
   lessons_.clear_unfit_hosts();
   lessons_.clear_keeperless_seconds();
   has_lost_base_ = false;
@@ -482,7 +520,9 @@ void Director::end_cut(std::string obstacle, Time now) {
     spdlog::info("job {} has no new snapshot: {}", job_.hex(), obstacle);
   obstacle_ = std::move(obstacle);
   has_news_ = has_news_ || tree_.cut().epoch() == parting_epoch_;
-  state_ = has_moved_ || tree_.cut().epoch() >= last_epoch_ ? State::kHandedOver : State::kResting;
+  const bool is_last = has_moved_ || tree_.cut().epoch() >= last_epoch_;
+  state_ = is_last || answer_notices(commits_ > 0 && committed_cut_at_ == cut_at_, now) ? State::kHandedOver
+                                                                                        : State::kResting;
 }
 
 void Director::hand_over() { last_epoch_ = next_epoch(); }
@@ -522,6 +562,12 @@ void Director::describe(store::Stats& stats, store::Progress& progress, Time now
   progress.set_is_root_slow(has_moved_);
   progress.set_hindered_seconds(seconds(hindered_));
   *progress.mutable_lessons() = lessons_;
+  // A run that the root ends for a reason of the job's own is no loss either.
+  const bool ends_in_order =
+      tree_.state() != JobTree::State::kRunning && state_ != State::kRecalled && !departures_.has_lost_any();
+  departures_.describe(*progress.mutable_lessons(), ends_in_order || state_ == State::kHandedOver,
+                       commits_ > 0 ? std::nullopt : std::optional(now - std::min(now, evaluates_since_)),
+                       now);
   if (!unreadable_since_.empty())
     stats.mutable_log()->insert(
         0, fmt::format("lazuli: a snapshot was passed over, because {}\n", unreadable_since_));

@@ -6,11 +6,15 @@
 //        |           |           '--> hindered --> given back, or failed
 //        |           '--> given back, or failed
 //        '--> resting, if there is no snapshot to use. A first run begins there.
+//
+// From resting or cutting, the run may also be *recalled*: it ends because a node is lost, and going back
+// costs less than a repair might. director_losses.cc decides that, and what to do for nodes that give notice.
 #pragma once
 
 #include <memory>
 #include <optional>
 
+#include "node/snapshots/departures.h"
 #include "node/snapshots/files_in_use.h"
 #include "node/snapshots/gathering.h"
 #include "policy/slow_root.h"
@@ -76,6 +80,7 @@ class Director {
     kHindered,
     kFailed,
     kGivenBack,
+    kRecalled,
     kHandedOver
   };
 
@@ -89,7 +94,9 @@ class Director {
   bool adopt_purpose(const store::Snapshot& snapshot);
   void choose(std::vector<store::SnapshotSlot> slots);
   Time place(Time now);
-  [[nodiscard]] policy::Placement place_on(const std::vector<net::Peer>& nodes) const;
+  [[nodiscard]] policy::Placement place_on(const store::Snapshot& snapshot,
+                                           const std::vector<net::Peer>& nodes) const;
+  [[nodiscard]] std::vector<net::Peer> present_nodes() const;
   [[nodiscard]] const store::OddNode* oddity_of(const net::Peer& node) const;
   [[nodiscard]] bool is_poor_host(const net::Peer& node) const;
   [[nodiscard]] bool is_slow_host(const net::Peer& node) const;
@@ -105,7 +112,18 @@ class Director {
   void commit(wire::Gathered gathered, Time now);
   void on_committed(Time now);
   void end_cut(std::string obstacle, Time now);
-  [[nodiscard]] Time next_cut() const;
+  [[nodiscard]] Time next_cut(Time now) const;
+
+  // These are in director_losses.cc.
+  void hear_departures(Time now);
+  void note_counters(const store::Stats& all, Time now);
+  void weigh_losses(Time now);
+  [[nodiscard]] Duration work_so_far(Time now) const;
+  [[nodiscard]] std::optional<Duration> price_of_going_back(Time now) const;
+  void leave_out_room_of_leavers(store::Snapshot& snapshot) const;
+  void recall(std::string reason);
+  [[nodiscard]] bool answer_notices(bool is_committed, Time now);
+
   [[nodiscard]] uint32_t next_epoch() const { return std::max(tree_.cut().epoch(), kLoadingEpoch) + 1; }
 
   const Context& context_;
@@ -161,6 +179,21 @@ class Director {
   policy::SlowRoot slowness_;
   uint32_t moving_epoch_ = UINT32_MAX;  // A slow root hands over only if this is committed.
   bool has_moved_ = false;
+
+  Departures departures_;
+  // The newest that lacks no value, without its bytes, and the one that is being committed.
+  store::Snapshot fallback_;
+  store::Snapshot offered_;
+  Time evaluates_since_ = kNever;
+  std::optional<Departures::Loss> loss_;  // That has yet to be weighed.
+  Duration memo_price_{};
+  double spares_lost_ = 0;
+  bool has_met_dead_end_ = false;
+  std::string recalled_since_;
+  uint32_t noticed_epoch_ = 0;  // The last that a leaving node has asked for.
+  uint32_t settled_epoch_ = 0;  // As in wire::Cut.
+  Duration leaving_stake_{};
+  std::set<net::Peer> leaving_;
 
   Time committed_cut_at_;
   Duration saved_work_{};

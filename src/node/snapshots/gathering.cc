@@ -22,8 +22,8 @@ void Gathering::on_message(const net::Peer& from, wire::SnapshotMessage message)
     case wire::SnapshotMessage::kParts:
     case wire::SnapshotMessage::kLoaded:
       return loading_.on_message(from, std::move(message));
-    case wire::SnapshotMessage::kWantsCut:
-      if (tree_.is_root()) last_wanted_ = std::max(last_wanted_, std::min(message.wants_cut(), epoch_ + 1));
+    case wire::SnapshotMessage::kDeparture:
+      if (tree_.is_root()) tell_root(std::move(*message.mutable_departure()));
       return;
     case wire::SnapshotMessage::BODY_NOT_SET:
       throw Error("empty message about a snapshot");
@@ -153,11 +153,34 @@ std::optional<wire::Gathered> Gathering::take_answer() {
   return std::exchange(*answer_, {});
 }
 
-void Gathering::ask_for_cut() {
-  last_wanted_ = epoch_ + 1;
+void Gathering::tell_if_child(const net::Peer& peer, bool has_left) {
+  const wire::Tally* counters = tree_.counters_of(peer);
+  if (counters == nullptr || tree_.state() != JobTree::State::kRunning) return;
+  wire::Departure departure;
+  departure.set_node(peer.bytes());
+  departure.set_stake_seconds(counters->progress().stake_seconds());
+  departure.set_has_left(has_left);
+  tell_root(std::move(departure));
+}
+
+void Gathering::give_notice(double stake_seconds) {
+  ask_for_cut();
+  if (tree_.is_root()) return;
+  wire::Departure departure;
+  departure.set_node(context_.transport.self().bytes());
+  departure.set_stake_seconds(stake_seconds);
+  departure.set_wants_cut(last_wanted_);
+  tell_root(std::move(departure));
+}
+
+void Gathering::tell_root(wire::Departure departure) {
+  if (tree_.is_root()) {
+    last_wanted_ = std::max(last_wanted_, std::min(departure.wants_cut(), epoch_ + 1));
+    return departures_.push_back(std::move(departure));
+  }
   wire::SnapshotMessage message;
-  message.set_wants_cut(last_wanted_);
-  if (!tree_.is_root()) send(tree_.roster().root(), std::move(message));
+  *message.mutable_departure() = std::move(departure);
+  send(tree_.roster().root(), std::move(message));
 }
 
 void Gathering::send(const net::Peer& to, wire::SnapshotMessage message) {

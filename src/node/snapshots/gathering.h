@@ -34,11 +34,17 @@ class Gathering {
   void on_peer_lost(const net::Peer& peer);
   void step(Time now);
 
+  // Tells the root that a node is gone, if it was this one's child. Call it before the tree forgets that
+  // node.
+  void tell_if_child(const net::Peer& peer, bool has_left);
   // Asks the root for a snapshot, since this node is about to leave.
-  void ask_for_cut();
-  [[nodiscard]] bool owes_part() const { return last_wanted_ != 0 && !(answer_ && epoch_ >= last_wanted_); }
+  void give_notice(double stake_seconds);
+  [[nodiscard]] bool awaits_leave() const { return last_wanted_ > tree_.cut().settled_epoch(); }
+  [[nodiscard]] bool is_host() const { return loading_.is_host(); }
 
   // The rest are for the root.
+  void ask_for_cut() { last_wanted_ = epoch_ + 1; }
+  std::vector<wire::Departure> take_departures() { return std::exchange(departures_, {}); }
   [[nodiscard]] bool is_cut_wanted() const { return last_wanted_ > epoch_; }
   // The whole tree's answer. It gives each once.
   std::optional<wire::Gathered> take_answer();
@@ -47,6 +53,7 @@ class Gathering {
 
  private:
   [[nodiscard]] bool has_turn_to_sweep(uint32_t epoch) const;
+  void tell_root(wire::Departure departure);
   void order_worker(Time now);
   void forget_former_children();
   void begin_epoch(uint32_t epoch);
@@ -75,6 +82,7 @@ class Gathering {
   std::optional<net::Peer> answered_;  // The parent that has it.
   uint32_t last_wanted_ = 0;
   uint32_t probes_ = 0;
+  std::vector<wire::Departure> departures_;
 };
 
 }  // namespace lazuli::node

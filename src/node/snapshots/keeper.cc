@@ -178,7 +178,7 @@ void Keeper::spread(const Finished& file, wire::PartRequest request, OnReply don
   });
 }
 
-// Another stands in for each that fails, while there is one.
+// Another stands in for each that fails or is leaving, while there is one.
 void Keeper::ask_next_partner(const std::shared_ptr<Spreading>& spreading) {
   const auto close_one = [spreading] {
     if (--spreading->partners.wanted == 0) spreading->done(spreading->reply);
@@ -191,7 +191,7 @@ void Keeper::ask_next_partner(const std::shared_ptr<Spreading>& spreading) {
     if (!reply.obstacle().empty()) return ask_next_partner(spreading);
     spreading->reply.add_keepers(partner.bytes());
     spreading->reply.mutable_marks()->MergeFrom(reply.marks());
-    close_one();
+    reply.is_leaving() ? ask_next_partner(spreading) : close_one();
   });
 }
 
@@ -200,7 +200,8 @@ void Keeper::keep(const net::Peer& source, const Finished& file, OnReply done) {
   std::vector<OnReply>& askers = copying_[key];
   askers.push_back(std::move(done));
   if (askers.size() > 1) return;
-  const auto answer = [this, key](const wire::PartReply& reply) {
+  const auto answer = [this, key](wire::PartReply reply) {
+    reply.set_is_leaving(is_draining_);
     const auto ended = copying_.extract(key);
     for (const OnReply& asker : ended.mapped()) asker(reply);
   };

@@ -26,6 +26,8 @@ class Keeper {
   // Throws Error on a malformed one.
   void serve(const net::Peer& from, wire::PartRequest request, OnReply done);
   void on_peer_lost(const net::Peer& peer);
+  // From now on its copies do not count towards those that a file should have.
+  void drain() { is_draining_ = true; }
   void remove_unkept(const Hash& job, const wire::KeptFiles& kept, bool also_if_shared);
 
  private:
@@ -59,6 +61,7 @@ class Keeper {
   std::vector<Vault*> vaults_;
   std::map<Key, std::pair<Target, net::Watch>> writing_;
   std::map<Key, std::vector<OnReply>> copying_;
+  bool is_draining_ = false;
 };
 
 }  // namespace lazuli::node

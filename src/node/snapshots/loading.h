@@ -31,6 +31,7 @@ class Loading {
   // Just after the worker has started, in any run.
   void begin(Time now);
   // The worker has been given all of its parts. Until then it must get no message.
+  [[nodiscard]] bool is_host() const;
   [[nodiscard]] bool has_begun() const { return state_ >= State::kExpanding; }
   // The root hears of that, and ends the run.
   [[nodiscard]] bool has_failed() const { return obstacle_.has_value(); }
@@ -48,7 +49,6 @@ class Loading {
   enum class State : uint8_t { kNew, kFetching, kAwaitingWorker, kFeeding, kExpanding, kLoaded };
 
   [[nodiscard]] std::vector<store::SnapshotPart> parts_for(const net::Peer& host) const;
-  [[nodiscard]] bool is_host() const;
   void start_feeder(const std::vector<store::SnapshotPart>& parts);
   void watch_time(Time now);
   void fail(wire::Obstacle obstacle);

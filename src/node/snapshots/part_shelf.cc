@@ -158,7 +158,8 @@ wire::Gathered PartShelf::describe_part() const {
   own.set_obstacle(summary_.obstacle());
   // A full node is over its limit now and then. What it wrote at such a time would fit nowhere.
   const uint64_t job_bytes = spec_.limits().memory_bytes() == 0 ? UINT64_MAX : spec_.limits().memory_bytes();
-  if (summary_.heap_bytes() >= std::min<uint64_t>(context_.settings.memory_limit_bytes, job_bytes))
+  const uint64_t room_bytes = std::min<uint64_t>(context_.settings.memory_limit_bytes, job_bytes);
+  if (summary_.heap_bytes() >= room_bytes)
     own.set_obstacle(fmt::format("{} was past its limit of memory", context_.settings.name));
   Duration storing = kStoringPerByte * static_cast<int64_t>(part_->file.bytes);
   for (const uint32_t epoch : summary_.bases()) {
@@ -169,6 +170,7 @@ wire::Gathered PartShelf::describe_part() const {
                                                        static_cast<double>(context_.settings.evaluators));
   store::SnapshotPart& record = *own.add_parts();
   record.set_writer(context_.transport.self().bytes());
+  record.set_room_bytes(room_bytes);
   record.set_heap_bytes(summary_.heap_bytes());
   return own;
 }

@@ -497,4 +497,14 @@ std::optional<Time> Tasks::first_start() const {
   return first;
 }
 
+// One that was restored has run before it began here.
+std::optional<Duration> Tasks::longest_work(Time now) const {
+  Duration longest{};
+  for (const TaskRecord* task : all()) {
+    if (task->sparks_made > 0) return std::nullopt;
+    if (task->began_at != Time{}) longest = std::max({longest, now - task->began_at, task->ran.load()});
+  }
+  return longest;
+}
+
 }  // namespace lazuli::sched

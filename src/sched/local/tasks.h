@@ -219,6 +219,8 @@ class Tasks {
   [[nodiscard]] const TaskRecord* held_by(size_t evaluator) const { return seats_[evaluator].held; }
   // Of the oldest spark that has not ended.
   [[nodiscard]] std::optional<Time> first_start() const;
+  // The longest that any task has been under way. Nothing if one has made sparks, which others may have run.
+  [[nodiscard]] std::optional<Duration> longest_work(Time now) const;
   // An upper bound on the memory that it has filled since it last made a spark.
   [[nodiscard]] uint64_t hoard_bytes(const TaskRecord& task) const;
   // Those that are not demanded, the largest hoard first.

@@ -63,6 +63,7 @@ class ShardCourier : private table::Courier {
 
   [[nodiscard]] const Counters& counters() const { return counters_; }
   [[nodiscard]] uint64_t spares_recalled() const { return spares_.recalled(); }
+  [[nodiscard]] uint64_t spares_lost() const { return spares_.lost(); }
   [[nodiscard]] uint64_t sources_shared() const { return tasks_.shared(); }
   [[nodiscard]] uint64_t bytes_sent() const { return letters_.bytes_sent(); }
 

@@ -113,8 +113,8 @@ void ShardSpares::step(const ShardOwners& owners) {
 }
 
 void ShardSpares::deliver(uint64_t reply, std::string_view letter) {
+  ++(letter.empty() ? lost_ : recalled_);
   if (letter.empty()) return machine_.tables().mailbox().close(reply);
-  ++recalled_;
   machine_.tables().mailbox().add_whole(reply, letter);
 }
 

@@ -50,6 +50,8 @@ class ShardSpares : private heap::Roots {
   // For the kinds from kSpare on. Throws Error.
   void on_message(const net::Peer& from, ShardMessage kind, ByteReader& in);
   [[nodiscard]] uint64_t recalled() const { return recalled_; }
+  // Those that were needed, and that their partners did not have.
+  [[nodiscard]] uint64_t lost() const { return lost_; }
 
  private:
   struct Lease {
@@ -73,6 +75,7 @@ class ShardSpares : private heap::Roots {
   const net::Peer self_;
   std::atomic<bool> has_news_ = false;
   uint64_t recalled_ = 0;
+  uint64_t lost_ = 0;
 
   std::mutex mutex_;
   std::map<uint64_t, Lease> leases_;

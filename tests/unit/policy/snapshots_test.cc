@@ -37,6 +37,38 @@ TEST(Snapshots, OfASmallHeapHaveAnEarlySecond) {
   EXPECT_GT(snapshot_interval(300ms, first, kGiB), 1min);
 }
 
+TEST(Snapshots, FollowTheRateOfLosses) {
+  const SnapshotCost last{.evaluators = 2s};
+  EXPECT_EQ(snapshot_interval(1h, last, 0, {.losses = 4.5, .watched = 400s}), 20s);
+  EXPECT_EQ(snapshot_interval(1h, last, 0, {.losses = 1, .watched = 100h}), 100s);
+  EXPECT_EQ(snapshot_interval(1h, last, 0, {.losses = 8, .watched = 1s}), 4s);
+}
+
+TEST(Snapshots, ComeEarlyAfterARunThatSavedNothing) {
+  EXPECT_EQ(snapshot_interval(0s, {}, 8 * kGiB, {.futile_runs = 1, .futile_time = 6s}), 3s);
+}
+
+TEST(Snapshots, ComeWithinTenMinutesOrWhatTheJobAsksFor) {
+  EXPECT_LT(longest_snapshot_interval(0s, {.evaluators = 2min}), 10min);
+  EXPECT_LT(longest_snapshot_interval(1h, {}), 10min);
+  EXPECT_EQ(longest_snapshot_interval(4s, {.evaluators = 2s}), 4s);
+  EXPECT_EQ(longest_snapshot_interval(4s, {.evaluators = 20s}), 21s);
+}
+
+TEST(Losses, FadeOnceTheirRateChanges) {
+  LossRecord record = LossRecord().after(24h, 0);
+  EXPECT_EQ(record.time_between_losses(), std::nullopt);
+  for (int loss = 0; loss < 80; ++loss) record = record.after(10s, 1);
+  EXPECT_LT(record.time_between_losses(), 15s);
+}
+
+TEST(Losses, SendAJobBackOnlyIfThatIsFarBelowTheStake) {
+  EXPECT_TRUE(should_go_back(1min, 10s, 0));
+  EXPECT_FALSE(should_go_back(1min, 30s, 0));
+  EXPECT_FALSE(should_go_back(1min, 10s, /*futile_runs=*/5));
+  EXPECT_TRUE(should_go_back_from_dead_end(1min, 30s));
+}
+
 TEST(Snapshots, ArePassedOverAsTroublesMount) {
   EXPECT_TRUE(may_restore(6, 5, /*is_newest=*/true));
   EXPECT_FALSE(may_restore(7, 5, /*is_newest=*/true));
@@ -80,6 +112,13 @@ TEST(Snapshots, WaitForNodesOnlyIfTooManyAreMissing) {
   EXPECT_EQ(place_parts(parts, Bytes(7, 8 * kGiB)).wait, 0s);
   EXPECT_LT(place_parts(parts, Bytes(2, 8 * kGiB)).wait, 1s);
   EXPECT_GT(place_parts(parts, Bytes(2, 5 * kGiB)).wait, 10s);
+}
+
+TEST(Snapshots, WaitForNoMoreRoomThanWroteThem) {
+  const Bytes parts(3, 2 * kGiB);
+  const Bytes nodes(2, 4 * kGiB);
+  EXPECT_GT(place_parts(parts, nodes, {}, {}, 12 * kGiB).wait, 10s);
+  EXPECT_EQ(place_parts(parts, nodes, {}, {}, 8 * kGiB).wait, 0s);
 }
 
 TEST(Partners, AreOnOtherMachinesAndShareTheLoad) {

@@ -1,0 +1,135 @@
+// What the director does about nodes that are lost or give notice. See Note [Stakes].
+#include <algorithm>
+#include <limits>
+
+#include "node/snapshots/director.h"
+#include "store/encoding.h"
+
+namespace lazuli::node {
+namespace {
+
+// The counters of a host do not show its part at once.
+constexpr Duration kTimeToCount = 4 * JobTree::kPulseInterval;
+constexpr int kMostCutsForNotice = 4;
+
+bool can_be_read(const store::SnapshotPart& part, const std::vector<net::Peer>& nodes) {
+  const auto is_there = [&](const std::string& keeper) {
+    return std::ranges::count(nodes, net::Peer::from_bytes(keeper)) > 0;
+  };
+  return (part.keepers().empty() || std::ranges::any_of(part.keepers(), is_there)) &&
+         std::ranges::all_of(part.bases(), [&](const auto& base) { return can_be_read(base, nodes); });
+}
+
+}  // namespace
+
+void Director::hear_departures(Time now) {
+  for (wire::Departure& news : gathering_.take_departures()) {
+    const bool has_just_loaded =
+        evaluates_since_ > now - kTimeToCount && std::ranges::count(spec_.restore().hosts(), news.node()) > 0;
+    if (has_just_loaded) news.set_stake_seconds(std::numeric_limits<double>::infinity());
+    if (news.wants_cut() == 0) {
+      departures_.on_missing(news, now);
+      continue;
+    }
+    departures_.forget(net::Peer::from_bytes(news.node()));
+    leaving_.insert(net::Peer::from_bytes(news.node()));
+    leaving_stake_ = std::max(leaving_stake_, bounded_duration(news.stake_seconds()));
+    noticed_epoch_ = std::max(noticed_epoch_, std::min(news.wants_cut(), next_epoch()));
+    // That cut has ended before its notice came.
+    if (state_ == State::kResting) gathering_.ask_for_cut();
+  }
+}
+
+void Director::note_counters(const store::Stats& all, Time now) {
+  const double spares_lost = store::counter(all, "table_spares_lost");
+  if (std::exchange(spares_lost_, spares_lost) < spares_lost) has_met_dead_end_ = departures_.has_lost_any();
+  memo_price_ = policy::price_of_memo_entries(
+      store::counter(all, "memo_entries_made") - store::counter(all, "memo_entries_dropped"),
+      store::counter(all, "threads"), now - tree_.start());
+}
+
+Duration Director::work_so_far(Time now) const {
+  return bounded_duration(source_.work_seconds()) + (now - tree_.start());
+}
+
+// Nothing, if the nodes that are left could not load the snapshot.
+std::optional<Duration> Director::price_of_going_back(Time now) const {
+  if (fallback_.parts().empty() || has_lost_base_) return std::nullopt;
+  std::vector<net::Peer> nodes = present_nodes();
+  std::erase_if(nodes, [&](const net::Peer& node) { return leaving_.contains(node); });
+  const policy::Placement placement = place_on(fallback_, nodes);
+  const auto is_readable = [&](const store::SnapshotPart& part) { return can_be_read(part, nodes); };
+  if (!placement.fits || !std::ranges::all_of(fallback_.parts(), is_readable)) return std::nullopt;
+  const uint64_t largest_bytes =
+      std::ranges::max_element(fallback_.parts(), {}, &store::SnapshotPart::heap_bytes)->heap_bytes();
+  return work_so_far(now) - sound_work_ + placement.wait + memo_price_ +
+         policy::restore_time(largest_bytes, cost_.threads);
+}
+
+// A snapshot that is being committed has every part, and may be the one to go back to.
+void Director::weigh_losses(Time now) {
+  if (should_end()) return;
+  if (std::optional<Departures::Loss> loss = departures_.take_loss(tree_.roster(), now)) {
+    if (!loss_) loss_.emplace();
+    loss_->stake = std::max(loss_->stake, loss->stake);
+    std::ranges::copy(loss->nodes, std::back_inserter(loss_->nodes));
+  }
+  if (state_ == State::kCommitting || (!loss_ && !has_met_dead_end_)) return;
+  const std::optional<Duration> price = price_of_going_back(now);
+  const Duration work = work_so_far(now);
+  if (std::exchange(has_met_dead_end_, false) && price && policy::should_go_back_from_dead_end(work, *price))
+    return recall("a shard of a table was lost, and so was its spare");
+  if (!loss_) return;
+  const Departures::Loss loss = *std::exchange(loss_, std::nullopt);
+  if (price &&
+      policy::should_go_back(std::min(loss.stake, work), *price, departures_.record(now).futile_runs)) {
+    for (const net::Peer& node : loss.nodes) {
+      if (!tree_.roster().is_present(tree_.roster().place_of(node).value_or(0)))
+        lessons_.add_unfit_hosts(node.bytes());
+    }
+    return recall("a node was lost, and a repair might have cost more");
+  }
+  if (loss.stake > Duration{}) departures_.count_loss();
+}
+
+// The next run need not wait for that room. But if most nodes leave, they are being restarted or replaced.
+void Director::leave_out_room_of_leavers(store::Snapshot& snapshot) const {
+  const auto is_leaving = [&](const store::SnapshotPart& part) {
+    const net::Peer writer = net::Peer::from_bytes(part.writer());
+    return writer == context_.transport.self() ? last_epoch_ != UINT32_MAX : leaving_.contains(writer);
+  };
+  if (2 * std::ranges::count_if(snapshot.parts(), is_leaving) >= snapshot.parts_size()) return;
+  for (store::SnapshotPart& part : *snapshot.mutable_parts()) {
+    if (is_leaving(part)) part.clear_room_bytes();
+  }
+}
+
+void Director::recall(std::string reason) {
+  state_ = State::kRecalled;
+  recalled_since_ = std::move(reason);
+  lessons_.set_shuns_doubts(true);
+}
+
+// At the end of a cut. Returns whether the job is to go on from it in a new run, without the nodes that
+// leave.
+bool Director::answer_notices(bool is_committed, Time now) {
+  if (noticed_epoch_ <= settled_epoch_ || tree_.cut().epoch() < noticed_epoch_) return false;
+  const bool may_succeed = obstacle_.empty() || gathering_.is_cut_wanted();
+  if (!is_committed && may_succeed && fruitless_cuts_ < kMostCutsForNotice) {
+    gathering_.ask_for_cut();
+    return false;
+  }
+  const Duration stake = std::min(std::exchange(leaving_stake_, {}), work_so_far(now));
+  const std::optional<Duration> price = price_of_going_back(now);
+  if (price && policy::should_go_back(stake, *price, /*futile_runs=*/0)) {
+    recalled_since_ = "a node gave notice, and handed its work over";
+    lessons_.set_shuns_doubts(true);
+    for (const net::Peer& node : leaving_) lessons_.add_unfit_hosts(node.bytes());
+    return true;
+  }
+  settled_epoch_ = tree_.cut().epoch();
+  announce(settled_epoch_);
+  return false;
+}
+
+}  // namespace lazuli::node

@@ -1,0 +1,47 @@
+#include "policy/losses.h"
+
+#include <algorithm>
+
+namespace lazuli::policy {
+namespace {
+
+constexpr double kRememberedLosses = 8;
+// A repair seldom needs all of the stake.
+constexpr int kStakePerPrice = 3;
+constexpr uint32_t kFreeFutileRuns = 3;
+constexpr uint32_t kMostDoublings = 16;
+
+Duration scaled(Duration time, double factor) { return std::chrono::duration_cast<Duration>(time * factor); }
+
+}  // namespace
+
+LossRecord LossRecord::after(Duration time, double more_losses) const {
+  LossRecord next = *this;
+  const double kept = kRememberedLosses / std::max(losses + more_losses, kRememberedLosses);
+  next.losses = (losses + more_losses) * kept;
+  next.watched = scaled(watched + time, kept);
+  return next;
+}
+
+// The first loss may well be the only one, so it counts for half.
+std::optional<Duration> LossRecord::time_between_losses() const {
+  if (losses < 1) return std::nullopt;
+  return scaled(watched, 1 / (losses - 0.5));
+}
+
+// What an entry costs is not measured, so this is a high guess.
+Duration price_of_memo_entries(double entries, double threads, Duration age_of_run) {
+  constexpr double kSecondsPerEntry = 1e-3;
+  return scaled(1s,
+                std::clamp(kSecondsPerEntry * entries / std::max(threads, 1.0), 0.0, seconds(age_of_run)));
+}
+
+bool should_go_back(Duration stake, Duration price, uint32_t futile_runs) {
+  if (kGoingBack.setting() != Switch::Setting::kDefault) return kGoingBack && stake > Duration{};
+  const uint32_t doublings = std::min(futile_runs - std::min(futile_runs, kFreeFutileRuns), kMostDoublings);
+  return price < stake / (kStakePerPrice << doublings);
+}
+
+bool should_go_back_from_dead_end(Duration work, Duration price) { return kGoingBack && price < work; }
+
+}  // namespace lazuli::policy

@@ -1,0 +1,45 @@
+// What a job does about losing nodes: how often it expects that, and whether it repairs or goes back.
+//
+// Note [Stakes]
+// A repair runs a lost spark again, with all that had finished below it on any node. Nobody knows beforehand
+// how much that is, but it is at most the work that the job has done since the spark began. That time is the
+// node's *stake*. The stake of a node that keeps values for others is all of the job's work, since each value
+// may be made from others that have long been dropped. The price of going back is known: it is the time since
+// the last snapshot, and a restore. A job goes back if that is well below the stake. So either way a death
+// costs at most a few times that price.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/switch.h"
+#include "base/time.h"
+
+namespace lazuli::policy {
+
+// Off, the loss of any node but the root is repaired. Forced on, a job goes back whenever it can.
+inline Switch kGoingBack{"going_back", true};
+
+// Over all runs of a job. Nodes that go together are one loss, and one that hands its work over is none.
+struct LossRecord {
+  double losses = 0;
+  Duration watched{};        // The time in which they came.
+  uint32_t futile_runs = 0;  // In a row: they were lost before they had saved anything.
+  Duration futile_time{};    // For how long the last of those evaluated.
+
+  // Old losses fade, so that the rate follows a change.
+  [[nodiscard]] LossRecord after(Duration time, double more_losses) const;
+  // Nothing while there has been none.
+  [[nodiscard]] std::optional<Duration> time_between_losses() const;
+};
+
+// Snapshots leave out memo tables, so a run that goes back may have to make these entries again.
+Duration price_of_memo_entries(double entries, double threads, Duration age_of_run);
+
+// `price` is what going back would cost. It counts for more after each futile run, so that a job whose nodes
+// go faster than it can save gets on by repairs.
+bool should_go_back(Duration stake, Duration price, uint32_t futile_runs);
+// The same if a repair is known to need all of the job's `work` again.
+bool should_go_back_from_dead_end(Duration work, Duration price);
+
+}  // namespace lazuli::policy

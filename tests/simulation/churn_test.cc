@@ -1,0 +1,193 @@
+// What the deaths and notices of nodes other than the root cost a job, in virtual time.
+#include <gmock/gmock.h>
+
+#include "simulation/snapshot_site.h"
+
+namespace lazuli::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+double rollbacks(const Cluster& cluster) { return store::counter(cluster.status().stats(), "rollbacks"); }
+
+Program program_at(const char* path, std::vector<std::string> arguments) {
+  return Program::compile(std::filesystem::path(LAZULI_SOURCE_DIR) / path, std::move(arguments));
+}
+
+// The oldest that is alive, and does not run the root.
+size_t other_node(Cluster& cluster) {
+  size_t node = 0;
+  while (cluster.node(node) == nullptr || cluster.root() == node) ++node;
+  return node;
+}
+
+void kill(Cluster& cluster, size_t node) { cluster.network().crash(cluster.address(node)); }
+
+// As `lazuli node` does after SIGTERM.
+void drain(Cluster& cluster, const std::vector<size_t>& nodes) {
+  for (const size_t node : nodes) {
+    cluster.node(node)->node().drain(cluster.network().now());
+    cluster.network().transport(cluster.address(node)).wake();
+  }
+  for (const size_t node : nodes) {
+    const auto may_go = [&] { return !cluster.node(node)->node().owes_snapshot(); };
+    EXPECT_TRUE(cluster.network().run_until(may_go, cluster.network().now() + 5s));
+    kill(cluster, node);
+  }
+}
+
+enum class Way : uint8_t { kDeath, kNotice };
+
+// Each node that goes has a successor at once.
+double seconds_with(const Program& program, Duration slice, Way way, Duration gap, int count) {
+  Trial trial(program, 4, slice);
+  for (int turn = 0; turn < count; ++turn) {
+    EXPECT_FALSE(trial.run_until_answered(trial.network().now() + gap));
+    const size_t victim = other_node(trial);
+    trial.start_node(trial.size());
+    way == Way::kDeath ? kill(trial, victim) : drain(trial, {victim});
+  }
+  const Duration time = trial.finish();
+  EXPECT_EQ(trial.answer(), program.evaluate());
+  EXPECT_EQ(trial.stats().restarts(), 0);
+  return seconds(time);
+}
+
+struct Case {
+  const char* name;
+  const char* path;
+  std::vector<std::string> arguments;
+  Duration slice;
+  double most_with_deaths;  // Times the clean run.
+  double most_with_notices;
+};
+
+class ChurnTest : public testing::TestWithParam<Case> {};
+
+TEST_P(ChurnTest, FourNodesThatGoInTurnCostLittle) {
+  const auto& [name, path, arguments, slice, most_with_deaths, most_with_notices] = GetParam();
+  const Program program = program_at(path, arguments);
+  const double clean = seconds_with(program, slice, Way::kDeath, {}, 0);
+  const auto gap = std::chrono::duration_cast<Duration>(clean / 6 * 1s);
+  const double deaths = seconds_with(program, slice, Way::kDeath, gap, 4) / clean;
+  const double notices = seconds_with(program, slice, Way::kNotice, gap, 4) / clean;
+  fmt::print("{}: {:.1f} s, {:.2f} times that with deaths, {:.2f} with notices\n", name, clean, deaths,
+             notices);
+  EXPECT_LT(deaths, most_with_deaths);
+  EXPECT_LT(notices, most_with_notices);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Jobs, ChurnTest,
+    testing::Values(
+        Case{"NestedSparks", "bench/workloads/sat/Main.hs", {"90", "383", "2", "12"}, 20ms, 1.15, 1.05},
+        Case{"Minimise", "bench/workloads/tsp/Main.hs", {"11", "1"}, 20ms, 1.15, 1.05},
+        Case{"Rounds", "bench/workloads/share/Main.hs", {"rounds", "1", "8", "30"}, 10ms, 1.5, 1.25},
+        Case{"Table", "bench/tables/regroup/Main.hs", {"even", "20000", "24"}, 10ms, 1.5, 1.25},
+        Case{"MemoTable", "bench/memo/ones/Main.hs", {"1000", "24", "12"}, 10ms, 1.5, 1.25},
+        Case{"LazyHeap", "bench/workloads/bigheap/Main.hs", {"10000", "6", "1", "5"}, 10ms, 1.5, 1.25}),
+    [](const auto& info) { return info.param.name; });
+
+TEST(Deaths, OfANodeWithOnlyShortSparksAreRepaired) {
+  const Program program = hoards(1, 400, 1, 20'000);
+  Trial trial(program, 4, 1ms);
+  ASSERT_FALSE(trial.run_until_answered(trial.network().now() + 3s));
+  kill(trial, other_node(trial));
+  trial.finish();
+  EXPECT_EQ(trial.answer(), program.evaluate());
+  EXPECT_EQ(later_runs(trial.stats()), 0);
+}
+
+const Program& rounds() {
+  static const Program kProgram = workload("share", {"rounds", "1", "8", "30"});
+  return kProgram;
+}
+
+TEST(Deaths, ThatComeTogetherAreOneLoss) {
+  for (const bool is_silent : {false, true}) {
+    Trial trial(rounds(), 6, 10ms);
+    trial.network().run_for(12s);
+    for (const size_t steps : {1, 3}) {
+      const net::Address victim = trial.address((trial.root().value() + steps) % 6);
+      is_silent ? trial.network().power_off(victim) : trial.network().crash(victim);
+    }
+    trial.finish();
+    EXPECT_EQ(trial.answer(), rounds().evaluate());
+    // The first restore may choose a host whose silence nobody has noticed yet.
+    EXPECT_LE(rollbacks(trial), is_silent ? 2 : 1);
+    EXPECT_EQ(trial.stats().restarts(), 0);
+    EXPECT_THAT(trial.stats().log(), HasSubstr("gone back to a snapshot, because a node was lost"));
+  }
+}
+
+TEST(Deaths, ThatTakeEveryCopyOfAPartAreRepaired) {
+  SnapshotSite site(rounds(), {});
+  site.run_for(10s);
+  for (const size_t steps : {1, 3}) kill(site, site.beside_root(steps));
+  site.run_for(1s);
+  EXPECT_FALSE(site.root_job()->spec().is_restart());
+  site.finish();
+  EXPECT_EQ(site.status().stats().restarts(), 0);
+}
+
+TEST(Deaths, ABrokenLinkIsNone) {
+  Trial trial(rounds(), 4, 10ms);
+  trial.network().run_for(10s);
+  trial.network().suspect(trial.address(trial.root().value()), trial.address(other_node(trial)));
+  trial.finish();
+  EXPECT_EQ(trial.answer(), rounds().evaluate());
+  EXPECT_THAT(trial.stats().log(), testing::Not(HasSubstr("because a node was lost")));
+}
+
+TEST(Notices, OfMostNodesAtOnceNeedNoneOfTheirDisks) {
+  SnapshotSite site(rounds(), {.nodes = 6});
+  site.run_for(8s);
+  drain(site, {site.beside_root(1), site.beside_root(2), site.beside_root(3), site.beside_root(4)});
+  site.finish();
+  EXPECT_EQ(site.lost_seconds(), 0);
+  EXPECT_EQ(rollbacks(site), 1);
+  EXPECT_EQ(site.status().stats().repairs() + site.status().stats().restarts(), 0);
+}
+
+TEST(Notices, ThatComeDuringARestoreAreHonouredToo) {
+  SnapshotSite site(rounds(), {.nodes = 5});
+  site.run_for(8s);
+  drain(site, {site.beside_root(1)});
+  ASSERT_TRUE(site.run_until(
+      [&] { return site.root_job() != nullptr && site.root_job()->spec().has_restore(); }, 5s));
+  size_t host = site.size();
+  ASSERT_TRUE(site.run_until(
+      [&] {
+        host = other_node(site);
+        return !site.node(host)->node().jobs().empty();
+      },
+      5s));
+  drain(site, {host});
+  site.finish();
+  EXPECT_EQ(site.lost_seconds(), 0);
+  EXPECT_EQ(site.status().stats().repairs() + site.status().stats().restarts(), 0);
+}
+
+TEST(Notices, AreAnsweredEvenIfNoSnapshotCanBeStored) {
+  SnapshotSite site(rounds(), {});
+  site.run_for(3s);
+  site.network().crash(site.replicas()[0]);
+  site.network().crash(site.replicas()[1]);
+  const size_t leaver = site.beside_root(1);
+  site.drain(leaver);
+  EXPECT_TRUE(site.run_until([&] { return !site.node(leaver)->node().owes_snapshot(); }, 20s));
+}
+
+TEST(SnapshotEvery, IsKeptThoughTheJobWouldWaitLonger) {
+  Cluster cluster(
+      1, {.nodes = 2, .settings = {.snapshots = {.interval = 1h}, .safe_points_per_run = 500}, .slice = 10ms},
+      rounds());
+  store::JobLimits limits;
+  limits.set_snapshot_seconds(1);
+  cluster.submit(limits);
+  cluster.network().run_for(10'500ms);
+  EXPECT_EQ(cluster.snapshots(), 10);
+}
+
+}  // namespace
+}  // namespace lazuli::simulation
