@@ -15,14 +15,24 @@ Module version_of(const std::string& name, uint64_t version) {
   return module;
 }
 
-// Whether no other push has taken over one of its modules. Otherwise to push those again would undo that one.
-bool is_newest(Catalogue& catalogue, const Manifest& push) {
-  bool has_all = true;
+// Whether a push with no name is still the package of this file. If another push has taken over some of its
+// modules, to push those again would undo that one, and to leave the rest would keep the file from them.
+bool is_still_package(Catalogue& catalogue, const Manifest& push, const std::string& file) {
+  const Module* taken = nullptr;
+  const Module* kept = nullptr;
   for_each_answered(push.modules(), [&](const Module& module) {
     const Manifest* last = catalogue.push_of(module.name());
-    if (last == nullptr || find(*last, module.name())->version() != module.version()) has_all = false;
+    if (last == nullptr || find(*last, module.name())->version() != module.version()) {
+      taken = &module;
+    } else if (module.name() != file) {
+      kept = &module;
+    }
   });
-  return has_all;
+  if (taken != nullptr && kept != nullptr) {
+    throw Refusal("{} was pushed with {} and {}, and {} has since been pushed elsewhere: push the folder",
+                  file, kept->name(), taken->name(), taken->name());
+  }
+  return taken == nullptr;
 }
 
 const Manifest* push_before(Catalogue& catalogue, const std::string& name, const CabalFile& cabal) {
@@ -37,7 +47,7 @@ const Manifest* push_before(Catalogue& catalogue, const std::string& name, const
     if (const Manifest* newest = catalogue.push_of(seal_of(*push)))
       return find(*newest, name) != nullptr ? newest : nullptr;
   }
-  return is_newest(catalogue, *push) ? push : nullptr;
+  return is_still_package(catalogue, *push, name) ? push : nullptr;
 }
 
 // The other modules stay as they were pushed, so the Cabal file must still describe them.

@@ -10,8 +10,7 @@ struct FilePush {
   std::vector<Module> modules;  // In the order of the push that it follows. The file's has only its name.
   CabalFile cabal;
   bool is_lone_file = false;
-  // The versions that must still be the newest when it lands, or it would undo another push. The last is that
-  // of the name which every push of the package writes last.
+  // The versions that must still be the newest when it lands, or it would undo another push.
   std::vector<Module> follows;
 };
 

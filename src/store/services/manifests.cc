@@ -113,12 +113,22 @@ const ModuleRecord* Manifests::seal_with(const ModuleRecord& module, uint64_t un
   return std::ranges::count(with_left_out(*seal).modules, &module) > 0 ? seal : nullptr;
 }
 
+// Whether a module that had no later push by that time imports this one of the same push.
+bool Manifests::has_importer(const ModuleRecord& module, uint64_t until_unix_ms) {
+  return std::ranges::any_of(written(module).modules, [&](const ModuleRecord* other) {
+    const auto& imports = other->imports().versions();
+    return std::ranges::count(imports, name_of(&module), &ModuleVersion::module) > 0 &&
+           last_packaged(name_of(other), UINT64_MAX, until_unix_ms) == other;
+  });
+}
+
 // None if the module was never in a package, or if that had moved on without it.
 std::optional<Manifests::Draft> Manifests::push_before_file(const ModuleRecord& file) {
   const ModuleRecord* before = last_packaged(name_of(&file), number_of(&file));
   if (before == nullptr || is_retirement(file)) return std::nullopt;
   if (const ModuleRecord* seal = seal_with(*before, stamp_of(file))) return with_left_out(*seal);
-  if (!before->cabal().name().empty() || displacer_of(*before, stamp_of(file)) != nullptr)
+  if (!before->cabal().name().empty()) return std::nullopt;
+  if (displacer_of(*before, stamp_of(file)) != nullptr && !has_importer(*before, stamp_of(file)))
     return std::nullopt;
   return written(*before);
 }

@@ -39,6 +39,7 @@ class Manifests {
   Draft with_left_out(const ModuleRecord& record);
   const ModuleRecord* displacer_of(const ModuleRecord& folder, uint64_t until_unix_ms);
   const ModuleRecord* seal_with(const ModuleRecord& module, uint64_t until_unix_ms);
+  bool has_importer(const ModuleRecord& module, uint64_t until_unix_ms);
   std::optional<Draft> push_before_file(const ModuleRecord& file);
   void replace_files(Draft& draft, uint64_t until_unix_ms);
   Draft draft_of(const ModuleRecord& record, bool is_newest);

@@ -159,25 +159,34 @@ Task<View> PushService::read_number(const std::string& name, uint64_t number) {
   co_return view;
 }
 
-// Once the numbers below this one are decided, no other push can come between it and the one that it follows.
-Task<> PushService::require_no_rival(std::string name, uint64_t followed, uint64_t number,
-                                     std::string content) {
+// Once a module's numbers below this one are decided, no other push of it can come between. One that has such
+// a number is harmless only if its last module has lost, which this brings about if it can.
+Task<bool> PushService::has_rival(std::string name, uint64_t followed, uint64_t number, std::string content) {
   for (uint64_t between = followed + 1; between < number; ++between) {
     const Question question{question_of(name, between)};
     const std::optional<std::string> decided = co_await decider_.decide(question, kNoContent);
-    if (decided != kNoContent && decided != content)
-      unavailable("another push of the package has not ended: repeat the command, or push its folder");
+    if (decided == kNoContent || decided == content) continue;
+    const std::optional<Record> rival = co_await quorum_.fetch(key_in_package(name, between));
+    if (!rival) co_return true;
+    const Question last{
+        question_of(*decode<ModuleRecord>(rival->value()).package_modules().rbegin(), between)};
+    if (co_await decider_.decide(last, kNoContent) == decided) co_return true;
   }
+  co_return false;
+}
+
+bool PushService::is_overtaken(const ModuleService::Lock& follows) {
+  return std::ranges::any_of(follows, [&](const ModuleVersion& followed) {
+    const std::optional<ModuleRecord> newest = modules_.records().newest(followed.module());
+    return newest && newest->version().version() > followed.version();
+  });
 }
 
 Task<Reply> PushService::reserve(const std::vector<ModuleRecord>& modules,
                                  const ModuleService::Lock& follows) {
   co_await modules_.catch_up();
   const uint64_t floor = co_await version_floor(ledger_, quorum_);
-  for (const ModuleVersion& followed : follows) {
-    const std::optional<ModuleRecord> newest = modules_.records().newest(followed.module());
-    if (newest && newest->version().version() > followed.version()) co_return Reply();
-  }
+  if (is_overtaken(follows)) co_return Reply();
   std::vector<uint64_t> lowest;
   std::vector<ModuleRecord> unchanged;
   for (const ModuleRecord& module : modules) {
@@ -213,10 +222,12 @@ Task<Reply> PushService::reserve(const std::vector<ModuleRecord>& modules,
     }
     co_await quorum_.write(make_record(key_of(Kind::kPromise, question_of(name, number)), 0, {}));
   }
-  if (!follows.empty()) {
-    const ModuleVersion& last = *follows.rbegin();
-    co_await require_no_rival(last.module(), std::max(last.version(), floor), number,
-                              content_of(modules.back()));
+  for (const ModuleVersion& followed : follows) {
+    const uint64_t from = std::max(followed.version(), floor);
+    if (!co_await has_rival(followed.module(), from, number, content_of(modules.back()))) continue;
+    co_await modules_.catch_up();
+    if (is_overtaken(follows)) co_return Reply();
+    unavailable("another push of the package has not ended: repeat the command, or push its folder");
   }
   reply.set_next_number(number);
   co_return reply;

@@ -39,7 +39,8 @@ class PushService {
   Task<Program> check(const Asker& asker, const Push& request);
   Task<View> read_number(const std::string& name, uint64_t number);
   Task<Reply> reserve(const std::vector<ModuleRecord>& modules, const ModuleService::Lock& follows);
-  Task<> require_no_rival(std::string name, uint64_t followed, uint64_t number, std::string content);
+  Task<bool> has_rival(std::string name, uint64_t followed, uint64_t number, std::string content);
+  bool is_overtaken(const ModuleService::Lock& follows);
   Task<Reply> publish(const net::Identity& identity, const std::vector<ModuleRecord>& modules);
   // Proposes the content for the module's number, and publishes the module if its own was decided.
   Task<bool> conclude(const ModuleRecord& module, std::string content);

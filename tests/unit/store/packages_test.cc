@@ -240,6 +240,41 @@ TEST_F(NamedPackages, OfTwoFilesThatArePushedAtOnceNeitherUndoesTheOther) {
   }
 }
 
+TEST_F(NamedPackages, AFileDoesNotUndoAnotherFoldersPushOfItsSibling) {
+  const std::array clients{world.connect_only_to(0), world.connect_only_to(1)};
+  for (Duration delay = -200ms; delay < 200ms; delay += 2ms) {
+    const std::string suffix = std::to_string((delay + 1s).count());
+    plant_push({"A" + suffix, "B" + suffix, "C" + suffix}, 1);
+    std::string exit;
+    const auto folder = [&] {
+      world.spawn(clients[0], pushing(*clients[0].session, "", {"B" + suffix, "Z" + suffix}));
+    };
+    if (delay < 0ms) folder();
+    world.network.run_for(std::max<Duration>(-delay, 0ms));
+    world.spawn(clients[1], pushing_file(*clients[1].session, "A" + suffix, "mended", exit));
+    world.network.run_for(std::max<Duration>(delay, 0ms));
+    if (delay >= 0ms) folder();
+    world.network.run_for(3s);
+    ASSERT_EQ(text_of("B" + suffix), "new") << delay.count() << ": " << exit;
+  }
+}
+
+TEST_F(NamedPackages, AFileIsNotPushedAloneIfItsSiblingsWouldKeepTheOldOne) {
+  plant_push({"Price", "Util", "Rate"}, 1);
+  push("", {"Util", "Other"});
+  EXPECT_THAT(exit_of([&] {
+                world.run(world.admin(), push_one(*world.admin().session, source_of("Rate", "2"), ""));
+              }),
+              HasSubstr("push the folder"));
+}
+
+TEST_F(NamedPackages, AnOldFileReachesItsSiblingsThoughOneHasMovedAway) {
+  plant_push({"Price", "Util", "Rate"}, 1);
+  plant_push({"Util", "Other"}, 2);
+  plant_file("Rate", 2);
+  EXPECT_EQ(versions_for({"Price"}), "Price=1 Rate=2");
+}
+
 TEST_F(NamedPackages, AFileIsNotPushedOverAPushThatIsDecidedAndMayYetLand) {
   push("p", {"A", "B"});
   std::string exit;
