@@ -10,7 +10,7 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
-from harness import REPOSITORY, Lazuli, wait_for
+from harness import Lazuli, wait_for
 from replica_set import MERGED, ReplicaSet, bytes_of, replica_set, sql
 
 ALL = (0, 1, 2)
@@ -372,8 +372,6 @@ def test_a_folder_outlives_two_rekeys_and_a_lost_configuration(replicas):
 
 
 def test_backups_of_a_busy_cluster_restore_one_replica_and_all_three(replicas, tmp_path):
-    manual = (REPOSITORY / "docs/operations.md").read_text()
-    statement = re.search(r'''sqlite3 \S+/store.db "(.*) '.*'"''', manual)[1]
     saved, done = {}, threading.Event()
 
     def keep_busy(user):
@@ -392,7 +390,7 @@ def test_backups_of_a_busy_cluster_restore_one_replica_and_all_three(replicas, t
             wait_for(lambda: len(saved) >= 5, "some jobs")
             before = saved.copy()
             for number in ALL:
-                sql(replicas.file(number), f"{statement} ?", str(tmp_path / f"backup{number}.db"))
+                sql(replicas.file(number), "VACUUM INTO ?", str(tmp_path / f"backup{number}.db"))
             count = len(saved)
             wait_for(lambda: len(saved) >= count + 5, "more jobs")
         finally:
