@@ -16,6 +16,8 @@ TIMEOUT_SECONDS = 180
 EXAMPLES = REPOSITORY / "examples"
 # Runs until it is stopped, on as many nodes as there are.
 ENDLESS = [REPOSITORY / "bench/workloads/queens/Main.hs", "--", "24", "3"]
+# For a cluster whose jobs never choose to go back to a snapshot, so that a test reaches the repairs.
+REPAIRS_ONLY = {"LAZULI_SWITCHES": "-going_back"}
 
 
 def wait_for(condition, what, seconds=60):

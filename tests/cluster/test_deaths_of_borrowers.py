@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import wait_for
+from harness import REPAIRS_ONLY, wait_for
 
 PROGRAMS = Path(__file__).parent / "programs"
 
@@ -13,7 +13,7 @@ PROGRAMS = Path(__file__).parent / "programs"
 def assert_repaired(make_cluster):
     def run(name, *arguments):
         words = [PROGRAMS / f"{name}.hs", "--", *arguments]
-        cluster = make_cluster(2, "--threads=1", "--node-memory=200M")
+        cluster = make_cluster(2, "--threads=1", "--node-memory=200M", **REPAIRS_ONLY)
         job = cluster.submit("--time-limit=140", *words)
         wait_for(lambda: "counted" in cluster.ok("log", job), "the list to be counted")
         cluster.kill(*{"node0", "node1"} - {cluster.status(job)["root"]})

@@ -4,7 +4,7 @@ import signal
 
 import pytest
 from catalogue import workloads
-from harness import Lazuli, wait_for
+from harness import REPAIRS_ONLY, Lazuli, wait_for
 
 QUEENS = workloads()["queens"]
 
@@ -46,7 +46,7 @@ def test_a_changed_byte_in_the_block_cache_is_never_mapped(make_cluster):
 
 
 def test_nodes_join_and_leave_during_a_job(make_cluster):
-    cluster = make_cluster(2)
+    cluster = make_cluster(2, **REPAIRS_ONLY)
     job = start_search(cluster, "large")
     wait_for(lambda: cluster.status(job)["stats"]["nodes_used"] == 2, "both nodes to work")
     leaver, = set(nodes_of(cluster)) - {cluster.status(job)["root"]}

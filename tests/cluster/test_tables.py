@@ -5,7 +5,7 @@ import re
 import signal
 
 import pytest
-from harness import REPOSITORY, wait_for
+from harness import REPAIRS_ONLY, REPOSITORY, wait_for
 from known_bugs import known_bug
 
 BENCH = REPOSITORY / "bench/tables"
@@ -85,7 +85,7 @@ def test_status_shows_the_level(make_cluster, program):
 
 
 def test_a_dead_nodes_shards_come_back_from_their_spares(make_cluster, program):
-    cluster = make_cluster(4, "--threads=1")
+    cluster = make_cluster(4, "--threads=1", **REPAIRS_ONLY)
     job, root = start_slow_levels(cluster, program)
     cluster.kill(next(name for name in cluster.node_names() if name != root))
     assert cluster.ok("result", "--wait", job) == SLOW_ANSWER
@@ -105,7 +105,7 @@ def test_a_search_outlives_a_pause_and_the_death_of_its_root(make_cluster, progr
 
 
 def test_nodes_join_and_leave_during_a_search(make_cluster, program):
-    cluster = make_cluster(2, "--threads=1")
+    cluster = make_cluster(2, "--threads=1", **REPAIRS_ONLY)
     job, root = start_slow_levels(cluster, program)
     leaver, = set(cluster.node_names()) - {root}
     cluster.up("--nodes", 4)

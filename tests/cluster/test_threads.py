@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from catalogue import workloads
-from harness import ENDLESS, wait_for, workers_of
+from harness import ENDLESS, REPAIRS_ONLY, wait_for, workers_of
 
 QUEENS = workloads()["queens"]
 HEAD = """import Control.Parallel.Strategies
@@ -117,7 +117,7 @@ def test_a_job_that_outgrows_its_limit_fails_alone(threaded, program):
 @pytest.mark.parametrize("victim, number", [("root", signal.SIGKILL), ("other", signal.SIGKILL),
                                             ("other", signal.SIGTERM)])
 def test_a_job_outlives_a_node(make_cluster, victim, number):
-    cluster = make_cluster(2, "--threads=3")
+    cluster = make_cluster(2, "--threads=3", **REPAIRS_ONLY)
     job = cluster.submit(QUEENS.main, "--", *QUEENS.sizes["large"].args)
     wait_for(lambda: cluster.status(job)["stats"].get("threads_used") == 6, "every thread to work")
     wait_for(lambda: cpu_seconds(cluster, job) > 2, "work to be done")

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import harness
 import pytest
-from harness import ENDLESS, children_of, is_running, wait_for, workers_of
+from harness import ENDLESS, REPAIRS_ONLY, children_of, is_running, wait_for, workers_of
 from known_bugs import machine_lacks
 
 UNSAFE = """import Debug.Trace
@@ -173,7 +173,7 @@ def test_a_job_that_gives_no_counters_is_held_to_its_cpu_limit(unsafe, program):
 
 
 def test_a_worker_that_is_killed_costs_only_its_work(make_cluster, program):
-    cluster = make_cluster(3)
+    cluster = make_cluster(3, **REPAIRS_ONLY)
     job = cluster.submit("--time-limit=100", program(SPARKS))
     wait_for(lambda: cluster.status(job)["stats"]["nodes_used"] == 3, "the job to spread")
     members = cluster.members()

@@ -1,6 +1,6 @@
 """What is shared stays shared, is evaluated once, and crosses links in few and bounded steps."""
 
-from harness import wait_for
+from harness import REPAIRS_ONLY, wait_for
 from known_bugs import TRIES, known_bug
 from stage import PROGRAMS, assert_as_under_eval, final_status, run_as_under_eval, setting_up
 
@@ -41,7 +41,7 @@ def test_a_few_look_ups_move_little_of_an_array(make_cluster):
 
 
 def assert_list_is_repaired(make_cluster, command):
-    cluster = make_cluster(2, "--threads=1", "--node-memory=1G")
+    cluster = make_cluster(2, "--threads=1", "--node-memory=1G", **REPAIRS_ONLY)
     job = cluster.submit("--time-limit=140", *command)
     wait_for(lambda: "counted" in cluster.ok("log", job), "the list to be counted", seconds=140)
     cluster.kill(*{"node0", "node1"} - {cluster.status(job)["root"]})
@@ -60,7 +60,7 @@ def test_so_is_one_with_two_constructors(make_cluster):
 def test_and_in_about_the_time_of_one_with_one(make_cluster):
     def repaired(odd_one_in, seconds):
         with setting_up():
-            cluster = make_cluster(2, "--threads=1", "--node-memory=1G")
+            cluster = make_cluster(2, "--threads=1", "--node-memory=1G", **REPAIRS_ONLY)
             job = cluster.submit(f"--time-limit={seconds}", MIXED_CELLS, "--", odd_one_in, 200_000)
             wait_for(lambda: "counted" in cluster.ok("log", job), "the list to be counted")
             cluster.kill(*{"node0", "node1"} - {cluster.status(job)["root"]})
@@ -70,7 +70,7 @@ def test_and_in_about_the_time_of_one_with_one(make_cluster):
 
 
 def test_a_node_of_several_threads_repairs_lists_without_idling(make_cluster):
-    cluster = make_cluster(2, "--threads=2", "--node-memory=200M")
+    cluster = make_cluster(2, "--threads=2", "--node-memory=200M", **REPAIRS_ONLY)
     job = cluster.submit("--time-limit=15", PROGRAMS / "ReturnedLists.hs", "--", 10_000)
     wait_for(lambda: "counted" in cluster.ok("log", job), "the lists to be counted")
     cluster.kill(*{"node0", "node1"} - {cluster.status(job)["root"]})
