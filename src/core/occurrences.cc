@@ -268,7 +268,7 @@ void analyse_occurrences(Program& program) {
     }
     return position[var];
   };
-  reach(program.entry);
+  std::ranges::for_each(program.roots(), reach);
 
   Analyser analyser(program);
   Edges edges;

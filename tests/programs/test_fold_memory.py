@@ -118,6 +118,38 @@ main = do
     assert in_little_memory(tmp_path, program, b"") == "6000000\n6000000"
 
 
+@pytest.mark.parametrize("signature, count", [
+    ("odds :: Int -> [Int]", "length [x | x <- odds n, x /= i]"),
+    ("", "length . filter (/= i) $ odds n"),
+    ("", "sum (map (signum . subtract i) (odds (toInteger n)))")])
+def test_a_list_that_a_helper_filters_for_a_loop_is_not_kept(tmp_path, signature, count):
+    program = f"""
+{signature}
+odds n = filter odd [1 .. 2 * n]
+main = do
+  n <- (\\text -> 6000000 + length text) <$> getContents
+  mapM_ (\\i -> print ({count})) [0, -1]
+"""
+    assert in_little_memory(tmp_path, program, b"") == "6000000\n6000000"
+
+
+@pytest.mark.parametrize("items", [
+    "drop k (filter odd [1 .. 12000000 + n])",
+    "odds (if odd k then 12000000 else 12000002)",
+    "filter (> 0) (tail (odds (if odd k then 12000002 else 12000004)))",
+    "words (unwords (map show (filter odd [1 .. if odd k then 12000000 else 12000002])))"])
+def test_only_the_start_of_a_long_list_that_turns_could_share_is_kept(tmp_path, items):
+    program = f"""
+odds :: Int -> [Int]
+odds top = go 1 where go x = if x > top then [] else x : go (x + 2)
+count :: Int -> [a] -> Int
+{{-# NOINLINE count #-}}
+count k xs = (length xs + k) `div` 1000000
+main = getContents >>= \\text -> let n = length text in print [count k ({items}) | k <- [n + 1 .. 3]]
+"""
+    assert in_little_memory(tmp_path, program, b"") == "[6,6,6]"
+
+
 def test_st_makes_a_vector_in_place(tmp_path):
     program = VECTORS + "main = readLn >>= \\n -> print (U.sum (runST (U.generateM n (return . signum))))\n"
     assert in_little_memory(tmp_path, program, b"7000000") == "6999999"
