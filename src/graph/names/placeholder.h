@@ -40,7 +40,8 @@ struct Frontier {
   bool is_common = false;              // An input, or reached from one.
   std::optional<uint32_t> spark_code;  // Of a write-back.
 
-  size_t cursor = 0;  // After the last one entered.
+  bool is_backwards = false;  // It is being read from the last to the first.
+  size_t cursor = 0;          // After the last one entered.
   size_t misses = 0;
   size_t scan_length = 0;
   size_t extras = 0;  // That have arrived.

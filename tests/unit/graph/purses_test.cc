@@ -2,6 +2,7 @@
 #include "graph/protocol/fetcher.h"
 #include "graph/protocol/regions/exchange.h"
 #include "machine/failure.h"
+#include "policy/reading.h"
 #include "simulation/known_bug.h"
 #include "unit/graph/trees.h"
 
@@ -46,6 +47,27 @@ TEST(Purses, TasksThatMakeOneLookUpEachBringLittleAndOneThatMakesManyBringsAll) 
   const uint64_t before = counters(heaps[1]).fetch_round_trips;
   probe_often(heaps[1], shared.value);
   EXPECT_LT(counters(heaps[1]).fetch_round_trips - before, 8);
+}
+
+TEST(ReadingAhead, ValuesThatAreReadLastFirstFromTheMiddleTakeFewWaits) {
+  constexpr size_t kElements = 4000;
+  const ScopedSwitch no_code(policy::kEvaluatingAhead, false);
+  PacketHeaps heaps(2);
+  const heap::Handle array =
+      heaps[0].keep(heaps[0].machine.heap().allocate(Header::make(Kind::Array, kElements)));
+  for (Value& element : array.get().pointers()) heaps[0].machine.heap().write(element, heaps[0].spark({}));
+  const auto shared = heaps.share(0, 1, array.get());
+  heaps[1].force(shared.value.get());
+  heaps.pass(50ms);
+  ASSERT_TRUE(shared.value.get().is_evaluated());
+  for (size_t i = 0; i < kElements; ++i) {
+    const Value thunk = array.get().pointer(i);
+    ASSERT_TRUE(heaps[0].machine.try_claim(thunk));
+    heaps[0].machine.resolve(thunk, Value::small_word(static_cast<int64_t>(i)));
+  }
+  for (size_t i = kElements / 2; i-- > 0;)
+    ASSERT_EQ(heaps[1].force(shared.value.get().pointer(i)), Value::small_word(static_cast<int64_t>(i)));
+  EXPECT_LT(counters(heaps[1]).fetch_round_trips, 20);
 }
 
 TEST(Purses, AWrongGuessCostsABoundedAmount) {

@@ -12,34 +12,36 @@ bool is_idle(const Placeholder* record) {
   return record != nullptr && !record->is_asked() && !record->is_in_repair();
 }
 
-// Whether everything before the placeholder has been read or asked for.
-bool is_next(Placeholders& placeholders, Frontier& frontier, size_t index) {
-  while (frontier.cursor < index && !is_idle(placeholders.find(frontier.members[frontier.cursor])))
-    ++frontier.cursor;
-  return std::exchange(frontier.cursor, index + 1) == index;
+// A member's place is its index, counted from the end if the reader goes backwards. So is a place's member.
+size_t turned(const Frontier& frontier, size_t index) {
+  return frontier.is_backwards ? frontier.members.size() - 1 - index : index;
 }
 
-// A packet comes to the elements of a list whose tail is its first field on the way back, so they are read
-// from the last to the first.
-void turn_if_read_backwards(Placeholders& placeholders, Frontier& frontier, size_t index) {
-  std::vector<Id>& members = frontier.members;
-  if (frontier.cursor != members.size() || index + 2 != members.size() || members.size() <= policy::kExtras ||
-      frontier.order != Order::DepthFirst)
-    return;
-  std::ranges::reverse(members);
-  frontier.offsets.clear();
-  frontier.cursor = 0;
-  for (size_t place = 0; place < members.size(); ++place) {
-    if (Placeholder* record = placeholders.find(members[place]);
-        record != nullptr && record->reading.frontier.get() == &frontier)
-      record->reading.index = place;
+Placeholder* at(Placeholders& placeholders, const Frontier& frontier, size_t place) {
+  return placeholders.find(frontier.members[turned(frontier, place)]);
+}
+
+// Whether everything between the last one entered and this one has been read or asked for. A packet comes to
+// the elements of a list whose tail is its first field on the way back, so a reader may go either way.
+bool is_next(Placeholders& placeholders, Frontier& frontier, size_t index) {
+  const size_t place = turned(frontier, index);
+  size_t& cursor = frontier.cursor;
+  if (place + 1 < cursor && frontier.members.size() > policy::kExtras) {
+    for (--cursor; cursor > place + 1 && !is_idle(at(placeholders, frontier, cursor - 1));) --cursor;
+    const bool is_step_back = cursor == place + 1;
+    frontier.is_backwards = frontier.is_backwards != is_step_back;
+    cursor = turned(frontier, index) + 1;
+    return is_step_back;
   }
+  while (cursor < place && !is_idle(at(placeholders, frontier, cursor))) ++cursor;
+  return std::exchange(cursor, place + 1) == place;
 }
 
 // To come to the first element of a list whose elements are all thunks is to have read none of its cells.
 size_t bytes_before(const Frontier& frontier, size_t index) {
-  return frontier.offsets.empty() ? frontier.bytes
-                                  : std::min<size_t>(frontier.bytes, frontier.offsets[index]);
+  return frontier.offsets.empty() || frontier.is_backwards
+             ? frontier.bytes
+             : std::min<size_t>(frontier.bytes, frontier.offsets[index]);
 }
 
 }  // namespace
@@ -47,7 +49,6 @@ size_t bytes_before(const Frontier& frontier, size_t index) {
 void note_miss(Placeholders& placeholders, Placeholder& record) {
   if (!policy::kReadAhead || !record.reading.frontier || record.reading.wish.budget_bytes != 0) return;
   Frontier& frontier = *record.reading.frontier;
-  turn_if_read_backwards(placeholders, frontier, record.reading.index);
   const bool is_in_order = is_next(placeholders, frontier, record.reading.index);
   const bool is_first = frontier.misses++ == 0;
   frontier.scan_length = is_in_order ? frontier.scan_length + 1 : 0;
@@ -101,7 +102,8 @@ void size_fetch(Placeholders& placeholders, const Placeholder& record, Fetch& fe
   const std::vector<Id>& members = frontier.members;
   for (size_t i = 1;
        i < members.size() && i <= policy::kSearchedPerExtra * wanted && fetch.extras.size() < wanted; ++i) {
-    const Placeholder* other = placeholders.find(members[(record.reading.index + i) % members.size()]);
+    const Placeholder* other =
+        at(placeholders, frontier, (turned(frontier, record.reading.index) + i) % members.size());
     if (is_idle(other) && other->source == record.source && other->was_dropped == record.was_dropped) {
       fetch.extras.push_back(other->address);
     }
@@ -111,11 +113,11 @@ void size_fetch(Placeholders& placeholders, const Placeholder& record, Fetch& fe
 std::vector<Placeholder*> scattered_followers(Placeholders& placeholders, const Placeholder& record) {
   std::vector<Placeholder*> followers;
   if (!record.reading.frontier || record.reading.frontier->scan_length < 2) return followers;
-  const std::vector<Id>& members = record.reading.frontier->members;
-  const size_t wanted = std::min(4 * record.reading.frontier->scan_length, policy::kMaxScattered);
-  for (size_t i = record.reading.index + 1; i < std::min(record.reading.index + 1 + wanted, members.size());
-       ++i) {
-    Placeholder* other = placeholders.find(members[i]);
+  const Frontier& frontier = *record.reading.frontier;
+  const size_t first = turned(frontier, record.reading.index) + 1;
+  const size_t wanted = std::min(4 * frontier.scan_length, policy::kMaxScattered);
+  for (size_t place = first; place < std::min(first + wanted, frontier.members.size()); ++place) {
+    Placeholder* other = at(placeholders, frontier, place);
     // Those on the same node go as extras.
     if (is_idle(other) && other->source != record.source) followers.push_back(other);
   }
