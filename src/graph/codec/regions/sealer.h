@@ -23,7 +23,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "graph/codec/regions/meetings.h"
+#include "graph/codec/meetings.h"
 #include "graph/codec/regions/origins.h"
 #include "graph/codec/regions/regions.h"
 #include "graph/codec/regions/scout.h"

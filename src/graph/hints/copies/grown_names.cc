@@ -1,15 +1,30 @@
 #include "graph/hints/copies/grown_names.h"
 
-#include <absl/container/flat_hash_set.h>
+#include "graph/codec/meetings.h"
 
 namespace lazuli::graph {
+namespace {
+
+// The search is a pause, and would otherwise wait for memory at every object.
+constexpr size_t kPrefetchedVisits = 8;
+
+void prefetch_fields(Value object) {
+  for (const Value field : object.pointers().first(std::min<size_t>(object.header().pointer_count(), 8))) {
+    if (!field.is_immediate()) __builtin_prefetch(field.object());
+  }
+}
+
+}  // namespace
 
 GrownNames::GrownNames(Tables& tables, ThunkCopies& thunks, Value wanted, int64_t most_objects)
     : tables_(tables), thunks_(thunks) {
-  absl::flat_hash_set<uint64_t> seen;
+  Meetings meetings;
   const auto is_new_structure = [&](Value value) {
-    return value.is_evaluated() && !value.is_immediate() && value.header().pointer_count() > 0 &&
-           seen.insert(value.bits).second;
+    if (!value.is_evaluated() || value.is_immediate() || value.header().pointer_count() == 0) return false;
+    Meetings::Place place = meetings.of(value);
+    if (place.get() != Meetings::Met::Never) return false;
+    place.set(Meetings::Met::Once);
+    return true;
   };
   thunks_.for_each([&](const ThunkCopies::Copy& copy) {
     if (std::ssize(copies_) > most_objects || !is_new_structure(follow(copy.value))) return;
@@ -17,6 +32,10 @@ GrownNames::GrownNames(Tables& tables, ThunkCopies& thunks, Value wanted, int64_
     copies_.push_back(copy);
   });
   for (uint32_t next = 0; next < visits_.size(); ++next) {
+    if (next + 2 * kPrefetchedVisits < visits_.size()) {
+      __builtin_prefetch(visits_[next + 2 * kPrefetchedVisits].object.object());
+      prefetch_fields(visits_[next + kPrefetchedVisits].object);
+    }
     const Value object = visits_[next].object;
     const std::span<Value> fields = object.pointers();
     if ((most_objects -= 1 + std::ssize(fields) / 16) < 0) return;

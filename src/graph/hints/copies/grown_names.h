@@ -8,6 +8,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -46,7 +47,7 @@ class GrownNames {
   Tables& tables_;
   ThunkCopies& thunks_;
   std::vector<ThunkCopies::Copy> copies_;  // Their values are the first visits.
-  std::vector<Visit> visits_;
+  std::deque<Visit> visits_;
   absl::flat_hash_map<uint64_t, Visit> blackholes_;
   bool is_whole_ = false;
 };

@@ -1,4 +1,4 @@
-// Remembers how often a seal has met each object, in two bits for each 16 bytes of the heap. It goes by where
+// Remembers how often a walk has met each object, in two bits for each 16 bytes of the heap. It goes by where
 // objects lie, so it is a hint that collections wipe. Not thread-safe.
 #pragma once
 
