@@ -71,6 +71,18 @@ TEST(Regions, ALongListTakesFewWaitsAndTwelveBytesACell) {
   EXPECT_LT(counters(heaps[0]).bytes_sent, 12 * kCells);
 }
 
+TEST(Regions, AListWhoseTailsHaveEachGoneWithASparkTakesFewWaits) {
+  constexpr int64_t kCells = 100'000;
+  RegionHeaps heaps(2);
+  const heap::Handle list = heaps[0].keep(heaps[0].list(kCells));
+  std::vector<Heaps::Shared> loans;
+  for (heap::Handle tail = heaps[0].keep(list.get()); loans.size() < 1000; tail.set(tail.get().pointer(1)))
+    loans.push_back(heaps.share(0, 1, tail.get()));
+  EXPECT_EQ(read_list(heaps[1], loans.front().value.get()), kCells);
+  EXPECT_LT(counters(heaps[1]).fetch_round_trips, 50);
+  EXPECT_LT(counters(heaps[0]).bytes_sent, 20 * kCells);
+}
+
 TEST(Regions, AReaderOfTenCellsIsSentLittleOfALongList) {
   RegionHeaps heaps(2);
   EXPECT_EQ(read_list(heaps[1], heaps.share(0, 1, heaps[0].list(1'000'000)).value.get(), 10), 10);

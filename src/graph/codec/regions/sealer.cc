@@ -350,10 +350,27 @@ bool Sealer::put_met(Value object, Meetings::Place place) {
   return true;
 }
 
+// Sparks that take successive tails of a list make a region of each, and a reader would wait for those one by
+// one. So a seal fills its first piece with such cells, and mentions the tail that it has then come to.
+bool Sealer::is_short_link(Value cell) const {
+  constexpr Header kCell = Header::make(Kind::Constructor, 1, 2);
+  constexpr int kMostCells = 64;
+  const Frame& parent = frames_.end()[-1];
+  if (manifest_.pieces > 0 || ops_.size() + frames_.size() >= piece_bytes_ || parent.next != 2 ||
+      parent.object.header().unmarked() != kCell || cell.header().unmarked() != kCell)
+    return false;
+  for (int cells = 0; cells < kMostCells; ++cells) {
+    cell = follow(load_field(cell, 1));
+    if (!cell.is_evaluated() || cell.is_immediate() || cell.header().unmarked() != kCell) return false;
+    if (has_mark(cell.header(), Mark::Piece)) return true;
+  }
+  return false;
+}
+
 // One that is met again is likely to be met often, and asking for its origin takes a lock.
 bool Sealer::put_sealed(Value object) {
   const Origin origin = regions_.origins().find(object);
-  if (!origin || origin.region->is_withdrawn) return false;
+  if (!origin || origin.region->is_withdrawn || is_short_link(object)) return false;
   if (origin.region->is_declined) {
     put_exit(object);
     return true;

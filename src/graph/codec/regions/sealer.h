@@ -85,6 +85,7 @@ class Sealer : private heap::Roots {
   // Each of these writes the next pointer of the top frame, or pushes a frame for it.
   void put_unusual(Value value);
   bool put_met(Value object, Meetings::Place place);
+  [[nodiscard]] bool is_short_link(Value cell) const;
   bool put_sealed(Value object);
   void put_vertex(Value object);
   void put_rest(Value object);
