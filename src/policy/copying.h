@@ -43,9 +43,9 @@ inline constexpr size_t kMostChildren = 64;
 
 // When a copy has proved expensive. It has no switch, since it keeps a promise. See Note [Overruns].
 // The same on any link, so that what counts as expensive does not depend on the network.
-inline constexpr Duration kAllowedBlame = 3ms;
-// For one look, since the process may have been set aside.
-inline constexpr Duration kMostBlame = 1ms;
+inline constexpr Duration kAllowedBlame = 6ms;
+// For one look, since the process may have been set aside. A busy evaluator is looked at once a tick.
+inline constexpr Duration kMostBlame = 2ms;
 // A search visits an object for so much blame, which takes about a tenth as long.
 inline constexpr Duration kBlamePerObject = 400ns;
 inline constexpr Duration kMostSaved = (4 << 20) * kBlamePerObject;
