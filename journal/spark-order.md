@@ -119,6 +119,42 @@ not by all that had left, and cut a list of a million into tiny batches.
 One result in three had to be non-empty to end the reordering. `knights`, whose counts are mostly 0, paid for that with 1,300 needless steals
 and 5% of its time. It is now one in seventeen.
 
+## Deeply nested searches
+
+A search for the first solution, with sparks nested ten deep, gained only 1.3 to 1.5 from 4 threads to 32, with every thread busy. I wrote three such programs
+(`bench/first`), and at first they all gained 5 to 6. I had guessed that the depth itself confused the ranks, and it does not. `tests/simulation/FirstLeaf.hs`
+showed three causes once I varied how it sparks, and stretched its leaves with `--slice`. All figures are virtual seconds under `predict`, from single runs.
+
+| Search | Cause | 1x4 | 1x32 | 8x4 |
+| --- | --- | --- | --- | --- |
+| `recursion 10 12 14 10000000`, slice 5,000 | Before: `mapM rpar` ranks its last spark first | 2.82 | 2.81 | 2.82 |
+| | After: such a recursion counts as a loop | 0.72 | 0.13 | 0.20 |
+| `loop 10 5 19 10000000`, slice 20,000 | Before: long leaves lose their ranks | 384 | 179 | 106 |
+| | After: they keep them | 213 | 29 | 31 |
+| `partition 15 36 2000 2`, slice 5,000 | Before, likewise | 153 | 130 | 32 |
+| | After | 66 | 9.6 | 10.9 |
+
+**Lists made by recursion.** Each spark of `mapM rpar` is one frame deeper than the last, just as in `b par (a pseq ...)`, where the deepest is needed first.
+An exact cure would pass the stack's depth at `runEval` to `rpar`. It needs a new primitive, and misses a list that is made with `par`, so it was not built. The reader of
+the log learns the code and the stride instead, from a recursion that returns past waiting sparks and turns to its first.
+
+**Long leaves.** After 100 ms a task left the ranked band, and no earlier spark could displace it. This was again a fixed time that no test had passed. In an ordered search the
+mark is now eight times the longest stretch that has ended. But a search that finds nothing looks the same, and strict order starts its last leaves late. So the
+old mark returns when few sparks wait:
+
+| Ranks are kept while so many sparks wait for each thread | Never (before) | 4 | **1** | 0 |
+| --- | --- | --- | --- | --- |
+| No solution, and some 250 leaves: 1x32, 8x4 | 16.2, 16.6 | 16.2, 17.2 | 15.6, 19.5 | 20.3, 23.3 |
+| A narrow tree with a solution: 1x32, 8x4 | 42.5, 34.4 | 31.5, 27.0 | 18.4, 20.0 | 16.4, 17.8 |
+
+That first tree was the only one of six without a solution that moved by over 3% at 0. With leaves of ordinary length, twenty workloads on 4x4 took the same time within 0.5%.
+
+**Results that repeat.** IDA* returns the next bound in a constructor, which did not count as empty-handed. A constructor that holds the same numbers as the last one now does.
+It gains little, since most of that search is needed: `fifteen 10 1` went from 0.072 to 0.067 on 8x4, and with long leaves from 251 to 235 on 1x4, but from 49 to 51 on 1x32.
+
+**What is left.** After one search ends, its useless sparks rank before the next search's until a major collection finds them. Beside a table of 64 MB, four searches in a row gained
+4.5 from 1x4 to 1x32, and 7.1 with no table. Ranking a task's newest list first would mend that, but would reverse `parBuffer`. It was not built.
+
 ## How soon useless sparks stop
 
 `bench/useless.py` drops an endless tree of sparks, and reads from the trace when the last node stops. On 16 nodes it took 12 ms with

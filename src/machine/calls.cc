@@ -110,7 +110,8 @@ bool Machine::must_stop(const Evaluator& self) const {
 
 void Machine::drain_logs(Evaluator& self, uintptr_t stack_base) {
   abi::Registers& regs = self.registers;
-  self.sparks.add_log(regs.sparks.load(std::memory_order_relaxed), stack_base);
+  self.sparks.add_log({reinterpret_cast<const SparkCell*>(regs.sparks.load(std::memory_order_relaxed)),
+                       stack_base, regs.task_stack, self.outcome.kind == Outcome::Kind::Blocked});
   regs.sparks.store(nullptr, std::memory_order_relaxed);
   self.sparks.add_pars(std::exchange(regs.pars, 0));
   // NOLINTBEGIN(performance-no-int-to-ptr)

@@ -13,20 +13,16 @@
 
 #include "code/object.h"
 #include "heap/collector.h"
+#include "machine/spark_log.h"
 #include "machine/task.h"
 
 namespace lazuli::machine {
 
-struct Spark {
-  Value thunk;               // It may have been entered since.
-  uint32_t code = 0;         // The address that the thunk's header had.
-  uint32_t depth_words = 0;  // Of its creator's stack.
-};
-
 class SparkPool {
  public:
-  // Takes the log that generated code has written, newest cell first.
-  void add_log(const uint64_t* cell, uintptr_t stack_base);
+  void add_log(const SparkLog::Run& run) {
+    created_.store(created() + log_.read(run, sparks_), std::memory_order_relaxed);
+  }
 
   // A scout is a thunk that makes more sparks, and must stay on this node. Only the last is kept, weakly too.
   void set_scout(Value thunk) { scout_ = thunk; }
@@ -56,6 +52,7 @@ class SparkPool {
   void sweep(const heap::Collector& collector);
 
  private:
+  SparkLog log_;
   std::vector<Spark> sparks_;
   size_t first_young_ = 0;
   Value scout_;

@@ -21,6 +21,9 @@ inline constexpr Duration kLookInterval = 200us;
 inline constexpr int kRipeParts = 3;
 inline constexpr int kOrderedRipeParts = 24;
 inline constexpr Duration kLongCredit = 20ms;
+// In a search that may stop early, a task keeps its rank for this many times the longest that its kind
+// has run without a spark. See journal/spark-order.md.
+inline constexpr int kLongStretches = 8;
 // The rest of a list of sparks is shown at once, this long after its first.
 inline constexpr Duration kShowDelay = 3us;
 // After a spark that has taken this long, a look at the ready tasks costs little.

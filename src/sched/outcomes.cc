@@ -59,7 +59,9 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
                         (are_peers_at_work_ ? policy::kPromptLookCost : policy::kFruitlessLookCost);
   if (evaluators_.size() > 1) pay(task, outcome, took, now);
 
-  if (outcome.kind == Outcome::Kind::Finished || outcome.kind == Outcome::Kind::Failed) {
+  const bool has_ended = outcome.kind == Outcome::Kind::Finished || outcome.kind == Outcome::Kind::Failed;
+  judge_stretch(task, task.ran_alone + took, has_ended || made_sparks, now);
+  if (has_ended) {
     on_ended(task, outcome, took, now);
   } else if (machine_.task(task.id).state == machine::Task::State::Abandoned) {
     tasks_.lose();
@@ -243,6 +245,16 @@ void Scheduler::on_ended(TaskRecord& task, const Outcome& outcome, Duration took
     call_loop();
   }
   tasks_.end();
+}
+
+// Long tasks run whatever their ranks. If all of a search's leaves were long, it would have no order. But
+// once few sparks are left, its last leaves end sooner if they share the threads.
+void Scheduler::judge_stretch(TaskRecord& task, Duration stretch, bool is_over, Time now) {
+  if (!task.grain || stretch < Tasks::kLongAfter / policy::kLongStretches) return;
+  if (is_over) grains_.record_stretch(task.grain->code, stretch);
+  const bool keeps_order = is_ordered(now) && sparks_.size() >= evaluators_.size();
+  const Duration usual = keeps_order ? grains_.longest_stretch(task.grain->code) : Duration{};
+  task.long_after = std::max(Tasks::kLongAfter, policy::kLongStretches * usual);
 }
 
 // A long task may be endless, or it may be the longest leaf of the search. So such tasks get half of the

@@ -253,6 +253,7 @@ class Scheduler {
   void note_listed(std::span<const machine::Spark> made);
   [[nodiscard]] Duration work_of(const TaskRecord& task, Duration took, Time now) const;
   void on_ended(TaskRecord& task, const machine::Outcome& outcome, Duration took, Time now);
+  void judge_stretch(TaskRecord& task, Duration stretch, bool is_over, Time now);
   void share_with_long(Band band, Duration took);
   void call_loop();
   void offer_work(Time now);

@@ -174,6 +174,26 @@ TEST(Threads, ASearchForTheFirstSolutionScales) {
   aim_above("gain on 16 threads", gain(time_on(program, 1), time_on(program, 1, 16)), 8);
 }
 
+// Its answer lies far to the left, so the work beyond that of one thread is on branches that are never
+// needed.
+void expect_little_waste(const std::vector<std::string>& arguments, Duration slice) {
+  const Program program = Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/FirstLeaf.hs", arguments);
+  Trial alone(program, 1, slice);
+  const Duration time_alone = alone.finish();
+  Trial trial(program, 1, slice, {}, 1, 16);
+  aim_above("gain on 16 threads", gain(time_alone, trial.finish()), 8);
+  EXPECT_EQ(trial.answer(), alone.answer());
+}
+
+// See Note [Lists made by recursion].
+TEST(Threads, AListThatIsSparkedByRecursionIsSearchedFromItsFront) {
+  expect_little_waste({"recursion", "10", "12", "14", "10000000"}, 5ms);
+}
+
+TEST(Threads, ASearchWithLongLeavesKeepsItsOrder) {
+  expect_little_waste({"loop", "10", "5", "19", "10000000"}, 20ms);
+}
+
 // Sparks are made row by row, so a row of them must block before any two can run side by side.
 TEST(Threads, AWavefrontScales) {
   const Program program = workload("grain", {"wavefront", "40", "2000"});

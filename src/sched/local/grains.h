@@ -66,6 +66,18 @@ class Grains {
     return mean({code, kAnyDepth});
   }
 
+  // A spark has run for so long without making another, and has then ended or made one.
+  void record_stretch(uint32_t code, Duration time) {
+    const std::scoped_lock guard(lock_);
+    Duration& longest = stretches_[code];
+    longest = std::max(longest, time);
+  }
+  [[nodiscard]] Duration longest_stretch(uint32_t code) const {
+    const std::scoped_lock guard(lock_);
+    const auto found = stretches_.find(code);
+    return found == stretches_.end() ? Duration{} : found->second;
+  }
+
  private:
   static constexpr size_t kMaxKeys = 1 << 14;
   static constexpr uint64_t kAnyDepth = UINT64_MAX;
@@ -80,6 +92,7 @@ class Grains {
 
   mutable SpinLock lock_;
   absl::flat_hash_map<std::pair<uint32_t, uint64_t>, Duration> means_;
+  absl::flat_hash_map<uint32_t, Duration> stretches_;
   Timing news_;
 };
 

@@ -4,7 +4,8 @@
 // A task makes a spark with its stack at some depth. Of two sparks that are both still waiting, the one made
 // deeper will be needed sooner, and at equal depth, as in a list of sparks, the older will. A rank has one
 // such step for each task between the job's root and the spark. Ranks compare like words in a dictionary, so
-// a task comes before its own sparks. They are guesses, and affect only speed.
+// a task comes before its own sparks. They are guesses, and affect only speed. See also
+// Note [Lists made by recursion].
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -59,7 +59,7 @@ Urgency Tasks::urgency(const TaskRecord& task) {
 
 Band Tasks::band(const TaskRecord& task) {
   const Urgency level = urgency(task);
-  if (level != Urgency::kDemanded && task.ran_alone >= kLongAfter) return Band::kLong;
+  if (level != Urgency::kDemanded && task.ran_alone >= task.long_after) return Band::kLong;
   return level == Urgency::kSpeculative ? Band::kRanked : Band::kUrgent;
 }
 
@@ -117,6 +117,7 @@ TaskRecord& Tasks::add(machine::TaskId id, Rank rank, Urgency urgency) {
   task.last_code = 0;
   task.ran.store({}, std::memory_order_relaxed);
   task.ran_this_turn = task.ran_alone = {};
+  task.long_after = kLongAfter;
   task.serial.store(++seat().started << kEvaluatorBits | heap::this_evaluator(), std::memory_order_relaxed);
   task.own_urgency = urgency;
   task.aside = Aside::kNo;

@@ -12,7 +12,8 @@
 //
 //   urgent    demanded or awaited. They take turns, and one that wakes goes first
 //   ranked    speculative, earliest first (see Note [Ranks])
-//   long      not demanded, and has run long without making a spark, so it may never end. Least run first
+//   long      not demanded, and has run long without making a spark, so it may never end. Least run first.
+//             In a search that may stop early, that is far longer than its kind has been seen to take
 //
 //   begin --> held --blocks--> blocked        A task that is set aside does not run, whatever it waits for:
 //             | ^ '--> ended      |               held back  the root, while its output has no room
@@ -62,6 +63,7 @@ struct alignas(heap::kCacheLineBytes) TaskRecord {
   Duration ran_this_turn{};
   // Since it started or last made a spark, and the memory at that time.
   Duration ran_alone{};
+  Duration long_after{};
   uint64_t born_old_bytes = 0;  // In objects too large for the nursery, which no collection promotes.
   uint64_t promoted_before_bytes = 0;
   uint64_t live_before_bytes = 0;
