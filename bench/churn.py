@@ -35,8 +35,9 @@ BENCH = Path(__file__).resolve().parent
 WORKLOADS = {
     "tree": ("workloads/sat", "355 1512 1 34", "270 1150 1 24"),
     "minimise": ("workloads/tsp", "22 1", "20 1"),
-    "table": ("tables/visited", "5 200", "5 18"),
-    "memo": ("memo/ones", "400000 34 100", "100000 34 32"),
+    "table": ("tables/regroup", "even 4000000 300", "even 1000000 100"),
+    "levels": ("tables/visited", "5 80", "5 18"),  # It keeps 135 MB for each copy, so it is shorter.
+    "memo": ("memo/ones", "100000 34 100", "100000 34 28"),
     "heap": ("workloads/bigheap", "67000000 12 1 60", "20000000 12 1 10"),
     "rounds": ("blind/kemeny", "50 15 1 20", "50 15 1 2"),
 }
