@@ -97,7 +97,7 @@ TEST(Epochs, EachRestoreOfOneBackupBeginsAnotherWithAHigherFloorAndTheAlarm) {
 }
 
 TEST(Epochs, NoNumberIsUsedTwiceAfterADoubleLossAndRestoresWhateverOneClockSays) {
-  for (const Duration skew : {Duration(), Duration(24h)}) {
+  for (const Duration skew : {Duration(), Duration(20s), Duration(24h)}) {
     DataWorld world(1, 0);
     std::set<uint64_t> numbers;
     const auto put_two = [&] {
@@ -117,6 +117,13 @@ TEST(Epochs, NoNumberIsUsedTwiceAfterADoubleLossAndRestoresWhateverOneClockSays)
       put_two();
       start_on(world, backups);
     }
+    // The time then passes the clock that was ahead.
+    put_two();
+    const Folders later = bare_files(world);
+    put_two();
+    world.network.run_for(30s);
+    start_on(world, later);
+    put_two();
   }
 }
 
