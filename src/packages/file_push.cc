@@ -15,24 +15,10 @@ Module version_of(const std::string& name, uint64_t version) {
   return module;
 }
 
-// Whether a push with no name is still the package of this file. If another push has taken over some of its
-// modules, to push those again would undo that one, and to leave the rest would keep the file from them.
-bool is_still_package(Catalogue& catalogue, const Manifest& push, const std::string& file) {
-  const Module* taken = nullptr;
-  const Module* kept = nullptr;
-  for_each_answered(push.modules(), [&](const Module& module) {
-    const Manifest* last = catalogue.push_of(module.name());
-    if (last == nullptr || find(*last, module.name())->version() != module.version()) {
-      taken = &module;
-    } else if (module.name() != file) {
-      kept = &module;
-    }
-  });
-  if (taken != nullptr && kept != nullptr) {
-    throw Refusal("{} was pushed with {} and {}, and {} has since been pushed elsewhere: push the folder",
-                  file, kept->name(), taken->name(), taken->name());
-  }
-  return taken == nullptr;
+// Whether no other push has taken the module over since.
+bool is_newest(Catalogue& catalogue, const Module& module) {
+  const Manifest* last = catalogue.push_of(module.name());
+  return last != nullptr && find(*last, module.name())->version() == module.version();
 }
 
 const Manifest* push_before(Catalogue& catalogue, const std::string& name, const CabalFile& cabal) {
@@ -47,7 +33,21 @@ const Manifest* push_before(Catalogue& catalogue, const std::string& name, const
     if (const Manifest* newest = catalogue.push_of(seal_of(*push)))
       return find(*newest, name) != nullptr ? newest : nullptr;
   }
-  return is_still_package(catalogue, *push, name) ? push : nullptr;
+  // A plain folder whose other modules have all moved away is no package any more.
+  bool is_left = push->modules_size() == 1;
+  for_each_answered(push->modules(), [&](const Module& module) {
+    if (module.name() != name && is_newest(catalogue, module)) is_left = true;
+  });
+  return is_left ? push : nullptr;
+}
+
+// To push such a module again would undo the other push, and to go alone would keep the file from the rest.
+void refuse_moved_siblings(Catalogue& catalogue, const Manifest& before, const File& file) {
+  for_each_answered(before.modules(), [&](const Module& module) {
+    if (module.name() == file.module || is_newest(catalogue, module)) return;
+    throw Refusal("{} belongs with {}, which has since been pushed elsewhere: push the folder", file.module,
+                  module.name());
+  });
 }
 
 // The other modules stay as they were pushed, so the Cabal file must still describe them.
@@ -90,9 +90,11 @@ FilePush complete_push(Catalogue& catalogue, const File& file, const CabalFile& 
     } else {
       require_same_package(*before, file, cabal);
     }
+    refuse_moved_siblings(catalogue, *before, file);
     push.modules.assign(before->modules().begin(), before->modules().end());
     for (const Module& module : before->modules()) {
-      if (before->cabal().name().empty()) push.follows.push_back(version_of(module.name(), module.version()));
+      if (before->cabal().name().empty() || module.name() != file.module)
+        push.follows.push_back(version_of(module.name(), module.version()));
     }
   } else if (cabal.name().empty()) {
     // The store reads a lone file that follows a package's module as a part of that package.

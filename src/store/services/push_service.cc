@@ -178,7 +178,9 @@ Task<bool> PushService::has_rival(std::string name, uint64_t followed, uint64_t 
 bool PushService::is_overtaken(const ModuleService::Lock& follows) {
   return std::ranges::any_of(follows, [&](const ModuleVersion& followed) {
     const std::optional<ModuleRecord> newest = modules_.records().newest(followed.module());
-    return newest && newest->version().version() > followed.version();
+    const uint64_t version = newest ? newest->version().version() : 0;
+    // A restore can take a version back. A package that an old release pushed may have no seal of its number.
+    return is_seal(followed.module()) ? version > followed.version() : version != followed.version();
   });
 }
 

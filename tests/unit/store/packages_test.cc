@@ -268,6 +268,16 @@ TEST_F(NamedPackages, AFileIsNotPushedAloneIfItsSiblingsWouldKeepTheOldOne) {
               HasSubstr("push the folder"));
 }
 
+TEST_F(NamedPackages, AFileOfACabalPackageDoesNotTakeBackAModuleThatHasMovedAway) {
+  push("p", {"Moved", "Kept"});
+  push("", {"Moved", "Other"});
+  EXPECT_THAT(exit_of([&] {
+                world.run(world.admin(), push_one(*world.admin().session, source_of("Kept", "2"), ""));
+              }),
+              HasSubstr("push the folder"));
+  EXPECT_EQ(versions_for({"Moved"}), "Moved=2");
+}
+
 TEST_F(NamedPackages, AnOldFileReachesItsSiblingsThoughOneHasMovedAway) {
   plant_push({"Price", "Util", "Rate"}, 1);
   plant_push({"Util", "Other"}, 2);
