@@ -70,8 +70,6 @@ inline constexpr size_t kSmallObjectBytes = size_t{32} << 10;
 inline Hint kForerunners{"forerunners"};
 inline constexpr size_t kLeastReadBytes = 2048;
 inline constexpr size_t kLimitPerRunner = 64;
-// A cell and a boxed number take 40 bytes, and count for 5 in a packet at least.
-inline constexpr size_t kCellBytesPerByte = 8;
 inline constexpr Duration kRunnerTimePerByte = 200ns;
 inline constexpr Duration kTimePerGoal = 8ms;
 

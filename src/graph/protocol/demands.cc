@@ -168,8 +168,7 @@ Time Demands::step(Time now) {
     const bool may_run_tasks = !demand->is_spark || tables_.code.has_wanted();
     has_run_tasks = has_run_tasks || may_run_tasks;
     if (!advance(id)) {
-      // Other readers of the list would each be sent the few cells that it has made so far.
-      demands_[id].plan.goes_on ? ready_.push_front(id) : ready_.push_back(id);
+      ready_.push_back(id);
       break;
     }
     if (may_run_tasks && count > 1 && tables_.host.now() > now + kStepTime) break;
@@ -257,11 +256,8 @@ bool Demands::answer(Id id, Value value) {
                                            value);
     if (!demand.ahead->run()) return false;
   }
-  // A stretch that went as a region did not show its last thunk to the packer.
-  const bool is_in_stream = demand.plan.goes_on && Regions::is_exit(demand.fetch.address);
   if (!demand.ahead && !demand.is_spark && !demand.fetch.only_looks && demand.plan.budget_bytes > 0 &&
-      (lazy_packets_ > 0 || is_in_stream || demand.was_tried ||
-       copying_.arrays.is_lazy(value, demand.peer))) {
+      (lazy_packets_ > 0 || demand.was_tried || copying_.arrays.is_lazy(value, demand.peer))) {
     demand.ahead = std::make_unique<Ahead>(tables_, copying_, guesses_, demand.plan, value,
                                            std::move(demand.fetch.extras));
     if (!demand.ahead->run()) return false;

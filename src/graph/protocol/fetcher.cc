@@ -354,10 +354,7 @@ Fetcher::Reply Fetcher::read_reply(ByteReader& in, PeerId from, const Placeholde
   Frontier& frontier = unpacker_.last_yield().frontier;
   if (asked.reading.frontier) asked.reading.frontier->extras += unpacker_.last_yield().extras;
 
-  if (asked.reading.wish.goes_on) {
-    frontier.bytes = reply.bytes;
-    buyer_.note_scan(reply.value, asked.reading.wish.read_bytes);
-  }
+  if (asked.reading.wish.goes_on) frontier.bytes = reply.bytes;
   if (asked.role == Role::Spark || !reply.value.is_evaluated()) frontier.bytes = 0;
   // The source sends again all that is below what was dropped. In a graph, that is all of the graph.
   const bool is_vain = unpacker_.last_yield().surplus > kMostSurplus;

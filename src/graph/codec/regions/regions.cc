@@ -330,8 +330,6 @@ Address Regions::address_of_exit(const Region& region, uint32_t piece) {
                              (piece - piece::kFirstExit)};
 }
 
-bool Regions::is_exit(Address address) { return address.slot >= kFirstExitSlot; }
-
 std::optional<Value> Regions::exit_at(Address address) {
   const uint64_t number = address.slot - kFirstExitSlot;
   if (address.origin != kSelf || number / piece::kMaxExits >= kMaxRegions) return std::nullopt;

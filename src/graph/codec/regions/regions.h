@@ -125,7 +125,6 @@ class Regions final : public Component, public machine::Opener {
   // The one that other nodes hold.
   Entry entry_of(const Region& region);
   static Address address_of_exit(const Region& region, uint32_t piece);
-  static bool is_exit(Address address);
   // If the address is one of those, and its region is this node's.
   std::optional<Value> exit_at(Address address);
   Value route_of(const Reference& reference);

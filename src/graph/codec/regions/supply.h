@@ -92,7 +92,6 @@ struct Supply {
   std::vector<PeerId> readers;  // Who have opened it here, in order.
   uint64_t awaited = 0;       // Answers: the manifest, and pieces. The source is watched while there are any.
   int64_t charged_bytes = 0;  // For what the manifest will promise.
-  uint64_t scanned_bytes = 0;     // If it is a stretch of a lazy list: what has been read on the way to it.
   std::vector<bool> is_asked;     // For each piece: it is on its way.
   std::vector<uint32_t> columns;  // To ask for, once the manifest has come.
   uint32_t bought = 0;            // So many of the last pieces have been here, or are on their way.

@@ -109,7 +109,7 @@ void Forerunners::run_ahead(Value list, size_t read_bytes) {
       cell_bytes += estimate_.bytes_behind(value, steps);
   }
   const size_t bytes =
-      std::min(2 * read_bytes, heap.limit_bytes() / policy::kLimitPerRunner / policy::kCellBytesPerByte);
+      std::min(2 * read_bytes, heap.limit_bytes() / policy::kLimitPerRunner / policy::kHeapBytesPerByte);
 
   // A list that has been made far beyond this stretch has another reader, or its own producer.
   const Header header = list.header().unmarked();

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "graph/codec/regions/regions.h"
 #include "policy/reading.h"
 
 namespace lazuli::graph {
@@ -44,12 +43,9 @@ void Planner::set_budgets(Plan& plan, const Fetch& fetch, Entry entry) {
     return;
   }
   const size_t most_bytes = tables_.heap.limit_bytes() / policy::kLimitPerPacket;
-  // A list that has gone as a region so far will go on so, and the link's window is for packets.
-  const size_t link_bytes = fetch.goes_on && Regions::is_exit(fetch.address)
-                                ? kMaxPacketBytes
-                                : tables_.links.window_bytes(plan.reader);
   const size_t window_bytes =
-      std::min(std::clamp(link_bytes, policy::kMinWindowBytes, kMaxPacketBytes), most_bytes);
+      std::min(std::clamp(tables_.links.window_bytes(plan.reader), policy::kMinWindowBytes, kMaxPacketBytes),
+               most_bytes);
   const bool is_depth_first = fetch.order == Order::DepthFirst;
   // A spark reads most of an input that is its alone.
   const size_t least_bytes = plan.lends && is_depth_first ? policy::kMinWindowBytes : 0;

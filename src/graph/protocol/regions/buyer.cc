@@ -112,13 +112,6 @@ bool Buyer::settle(Value remote) {
   return true;
 }
 
-// A packet copies the first cell of a list, and names the rest.
-void Buyer::note_scan(Value list, size_t read_bytes) {
-  if (list.is_evaluated() && !list.is_immediate() && list.header().pointer_count() > 0)
-    list = follow(list.pointers().back());
-  if (Reference::is(list)) Reference::of(list).region().supply.scanned_bytes = read_bytes;
-}
-
 // An exit is likely to be the rest of a stream.
 Value Buyer::placeholder_for_exit(const Reference& reference) {
   const Region& region = reference.region();
@@ -128,8 +121,7 @@ Value Buyer::placeholder_for_exit(const Reference& reference) {
       known != nullptr && !known->hold.is_let_go && !tables_.directory.is_doomed(entry))
     return known->remote;
   const size_t bytes =
-      std::clamp<size_t>(region.supply.scanned_bytes + (region.is_known() ? region.manifest().bytes : 0),
-                         kFirstPacketBytes, kMaxPacketBytes);
+      std::clamp<size_t>(region.is_known() ? region.manifest().bytes : 0, kFirstPacketBytes, kMaxPacketBytes);
   const Wish wish = region.is_known() && region.manifest().exits == 1
                         ? Wish{.budget_bytes = bytes, .goes_on = true, .read_bytes = bytes}
                         : Wish{};
@@ -476,7 +468,6 @@ void Buyer::on_manifest(ByteReader& in, PeerId from, Address address) {
   for (const auto& [label, is_rest] : bases) {
     Region& base = regions_.hear_of(label);
     if (is_rest && !base.is_rest.exchange(true)) base.note_root_reference();
-    if (is_rest) base.supply.scanned_bytes = region->supply.scanned_bytes + manifest.bytes;
     // A newer region of its own home takes over, which lets the older go. Any other may keep it only through
     // this node.
     const bool takes_over = holder == region && base.home() == region->home() &&

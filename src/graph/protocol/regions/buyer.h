@@ -30,8 +30,6 @@ class Buyer {
 
   // Something waits for a reference. It is resolved, now or by wake(): to its value, or to a placeholder.
   void want(Value remote, uint64_t task);
-  // A reader has come to this list after so many bytes of it. A short stretch then does not slow the scan.
-  void note_scan(Value list, size_t read_bytes);
   void wake();
 
   // These throw Error on malformed input.
