@@ -6,7 +6,7 @@ from contextlib import contextmanager, ExitStack
 import pytest
 
 pytest.register_assert_rewrite("harness")
-from harness import Cluster, Lazuli  # noqa: E402
+from harness import REPAIRS_ONLY, Cluster, Lazuli  # noqa: E402
 
 
 @contextmanager
@@ -59,6 +59,12 @@ def make_cluster(tmp_path_factory, litter):
 
     with ExitStack() as stack:
         yield make
+
+
+@pytest.fixture(params=[REPAIRS_ONLY, {}], ids=["repairs only", "default"])
+def switches(request):
+    """A test of a loss runs where it must be repaired, and where the job may go back to a snapshot instead."""
+    return request.param
 
 
 @pytest.fixture(scope="session")

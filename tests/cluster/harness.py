@@ -180,3 +180,9 @@ class Cluster(Lazuli):
 
     def log(self, name):
         return (self.folder / "logs" / f"{name}.log").read_text(errors="replace")
+
+
+def assert_loss_cost_little(stats, switches):
+    """For a job that has lost one node or worker other than its root."""
+    assert stats["restarts"] == 0
+    assert stats["later_runs"] <= (0 if switches == REPAIRS_ONLY else 1)

@@ -5,7 +5,7 @@ import re
 import signal
 
 import pytest
-from harness import REPAIRS_ONLY, REPOSITORY, wait_for
+from harness import REPOSITORY, assert_loss_cost_little, wait_for
 from known_bugs import known_bug
 
 BENCH = REPOSITORY / "bench/tables"
@@ -84,13 +84,14 @@ def test_status_shows_the_level(make_cluster, program):
     cluster.ok("cancel", job)
 
 
-def test_a_dead_nodes_shards_come_back_from_their_spares(make_cluster, program):
-    cluster = make_cluster(4, "--threads=1", **REPAIRS_ONLY)
+def test_a_dead_nodes_shards_come_back_from_their_spares(make_cluster, program, switches):
+    cluster = make_cluster(4, "--threads=1", **switches)
     job, root = start_slow_levels(cluster, program)
     cluster.kill(next(name for name in cluster.node_names() if name != root))
     assert cluster.ok("result", "--wait", job) == SLOW_ANSWER
     stats = cluster.status(job)["stats"]
-    assert (stats["later_runs"], stats["table_spares_recalled"] > 0) == (0, True)
+    assert_loss_cost_little(stats, switches)
+    assert stats["later_runs"] == 1 or stats["table_spares_recalled"] > 0
 
 
 def test_a_search_outlives_a_pause_and_the_death_of_its_root(make_cluster, program):
@@ -104,14 +105,14 @@ def test_a_search_outlives_a_pause_and_the_death_of_its_root(make_cluster, progr
     assert cluster.ok("result", "--wait", job) == SLOW_ANSWER
 
 
-def test_nodes_join_and_leave_during_a_search(make_cluster, program):
-    cluster = make_cluster(2, "--threads=1", **REPAIRS_ONLY)
+def test_nodes_join_and_leave_during_a_search(make_cluster, program, switches):
+    cluster = make_cluster(2, "--threads=1", **switches)
     job, root = start_slow_levels(cluster, program)
     leaver, = set(cluster.node_names()) - {root}
     cluster.up("--nodes", 4)
     cluster.signal(signal.SIGTERM, leaver)
     assert cluster.ok("result", "--wait", job) == SLOW_ANSWER
-    assert cluster.status(job)["stats"]["later_runs"] == 0
+    assert_loss_cost_little(cluster.status(job)["stats"], switches)
 
 
 def test_an_array_is_rebuilt_in_little_more_than_its_own_room(cluster, program):

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import harness
 import pytest
-from harness import ENDLESS, REPAIRS_ONLY, children_of, is_running, wait_for, workers_of
+from harness import ENDLESS, assert_loss_cost_little, children_of, is_running, wait_for, workers_of
 from known_bugs import machine_lacks
 
 UNSAFE = """import Debug.Trace
@@ -172,15 +172,16 @@ def test_a_job_that_gives_no_counters_is_held_to_its_cpu_limit(unsafe, program):
     assert unsafe.status(job)["stats"]["cpu_seconds"] < 20
 
 
-def test_a_worker_that_is_killed_costs_only_its_work(make_cluster, program):
-    cluster = make_cluster(3, **REPAIRS_ONLY)
+def test_a_worker_that_is_killed_costs_only_its_work(make_cluster, program, switches):
+    cluster = make_cluster(3, **switches)
     job = cluster.submit("--time-limit=100", program(SPARKS))
     wait_for(lambda: cluster.status(job)["stats"]["nodes_used"] == 3, "the job to spread")
     members = cluster.members()
     victim = min({"node0", "node1", "node2"} - {cluster.status(job)["root"]})
     os.kill(*workers_of(members[victim]["pid"]), signal.SIGKILL)
     assert cluster.ok("result", "--wait", job) == f"{50 * (9227465 + 14930352)}\n"
-    assert cluster.status(job)["stats"]["later_runs"] == 0 and cluster.members() == members
+    assert_loss_cost_little(cluster.status(job)["stats"], switches)
+    assert cluster.members() == members
     assert f"the job's worker on {victim} was ended by signal 9" in cluster.ok("log", job)
 
 
