@@ -17,6 +17,7 @@ had 0.4% to spare, and `LongLeavesLeaveNoTail` 4%. Three tests pinned one seed e
 
 The test still fails at twice the target, since a search that has stopped scaling should not pass. The cost is that a loss of less shows only in the report, so someone must read that.
 Tests of faults keep their exact limits. The narrowest, `AJobOutlivesAllOfItsNodesOnHalfOrTwiceAsMany`, has 4% to spare.
+Limits on memory, bytes and repeated work were targets at first, and are exact again. Each has an eighth or more to spare, and twice the limit could hide a leak.
 
 ## Seeds
 

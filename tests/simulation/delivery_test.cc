@@ -60,7 +60,7 @@ TEST_P(HotThunk, IsEvaluatedOnceAndSpreadsAsATree) {
   EXPECT_EQ(stats.duplicate_evaluations(), 0);
   ASSERT_GT(stats.nodes_used(), kNodes / 2);
   const uint64_t copy_bytes = stats.graph_bytes_sent() / stats.nodes_used();
-  aim_below("bytes for each node", copy_bytes, 3 * kTableBytes);
+  EXPECT_LT(copy_bytes, 3 * kTableBytes);
   EXPECT_LE(from_evaluator, 8 * copy_bytes);
   EXPECT_LE(stats.more().at("max_node_contacts"), 64);
 }

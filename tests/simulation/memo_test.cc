@@ -36,8 +36,7 @@ TEST(Memo, TheThreadsOfANodeEvaluateEachEntryOnce) {
 TEST(Memo, NodesRepeatFewCheapEntriesWhereverTheTableWasMade) {
   for (const char* name : {"words", "constant", "returned"}) {
     const Program program = memos(name, 600);
-    aim_below(fmt::format("entries made on 8 nodes over one, for {}", name),
-              entries_made(program, 8) / entries_made(program, 1), 1.3);
+    EXPECT_LT(entries_made(program, 8), 1.3 * entries_made(program, 1)) << name;
   }
 }
 

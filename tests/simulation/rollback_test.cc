@@ -247,7 +247,7 @@ TEST(Snapshots, ASlowRootHandsItsJobOver) {
     EXPECT_EQ(trial.stats().restarts(), 0);
     return seconds(took);
   };
-  aim_below("time over that with another slow node", time(0) / time(1), 1.1);
+  EXPECT_LT(time(0) / time(1), 1.1);
 }
 
 // Those that wait for data count too. Its other tasks are for requests, which it cannot refuse.
@@ -303,7 +303,7 @@ TEST(Snapshots, ASlowRootThatHasHandedOverHoldsUpNoRound) {
     trial.node(trial.root().value_or(0))->slow_down(5);
     total += seconds(trial.finish());
   }
-  aim_below("time over that without it", total / 3 / without_it, 1.1);
+  EXPECT_LT(total / 3 / without_it, 1.1);
 }
 
 TEST(Snapshots, AJobThatIsCancelledOrPassesItsLimitTakesALastOne) {

@@ -87,7 +87,7 @@ TEST_F(Spilling, ALoneNodeHoldsThunksOfFourTimesItsMemory) {
   start(1, 8 * kMiB, {"kept", "12", "3"});
   expect_right_answer();
   EXPECT_EQ(later_runs(), 0);
-  aim_below("bytes spilled", counter("spilled_bytes"), 4 * 9 * kMiB);
+  EXPECT_LT(counter("spilled_bytes"), 4 * 9 * kMiB);
   EXPECT_LT(counter("major_collections"), 4 * counter("spilled_bytes") / kMiB);
 }
 
@@ -109,7 +109,7 @@ TEST_F(Spilling, SoDoThoseOfAJobThatHasMadeParcels) {
   slice_ = 5us;
   start(1, 16 * kMiB, {"rings", "30000", "15"});
   expect_right_answer();
-  aim_below("bytes spilled", counter("spilled_bytes"), 15'000 * 20'000);
+  EXPECT_LT(counter("spilled_bytes"), 15'000 * 20'000);
 }
 
 TEST_F(Spilling, AlsoIfItHasDepositedALittle) {
@@ -117,7 +117,7 @@ TEST_F(Spilling, AlsoIfItHasDepositedALittle) {
   start(2, 4400 << 10, {"rings", "30000", "15"});
   expect_right_answer();
   EXPECT_GT(counter("deposited_bytes"), 0);
-  aim_below("bytes spilled", counter("spilled_bytes"), 15'000 * 20'000);
+  EXPECT_LT(counter("spilled_bytes"), 15'000 * 20'000);
 }
 
 // The tables of the bales that other nodes keep are such a reason.
@@ -214,8 +214,7 @@ TEST_F(Spilling, WithoutADiskItCollectsLessOften) {
   slice_ = 5us;
   start(1, 0, {"650000", "1000"}, "Hover.hs");
   expect_right_answer();
-  aim_below("major collections", counter("major_collections"),
-            100);  // It makes old garbage of 69 eighths of the limit.
+  EXPECT_LT(counter("major_collections"), 100);  // It makes old garbage of 69 eighths of the limit.
 }
 
 TEST_F(Spilling, ArraysThatOtherNodesHoldGoToo) {

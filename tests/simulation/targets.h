@@ -1,4 +1,4 @@
-// Figures of speed and cost, which any change of timing moves. `bench/targets.py` reports each against its
+// Figures of speed, which any change of timing moves. `bench/targets.py` reports each against its
 // target. A test fails only if a figure is twice as bad as that.
 #pragma once
 

@@ -268,7 +268,9 @@ TEST_P(Histories, BackupsFromBothSidesOfARestartRestoreInAnyOrder) {
       world.store.start(last);
       world.network.run_for(5s);
       // Two that are bare, or of different terms, wait for the third.
+      const bool is_one_term = earlier == 1 ? last == 0 : last == 2;
       if (exit != "0") {
+        EXPECT_TRUE(GetParam() == Copies::kBareFiles || !is_one_term) << earlier << ", " << last;
         EXPECT_THAT(exit, testing::StartsWith("69"));
         world.wait(job = world.submit({}));
       }
