@@ -53,7 +53,9 @@ These are single runs on four cores of a machine with a load of over 100, so rat
 
 ## Wrong guesses
 
-- Tables have spares, so we expected their repairs to beat a rollback. They did not. A rollback still costs a table about one round, since mail is not saved.
+- Tables have spares, so we expected their repairs to beat a rollback. They did not. A rollback still costs a table up to two rounds, since mail is not saved.
+  In the simulator a notice cost 0.6 s while the targets of a round of 4.1 s ran, and 7.5 s while its sources did. So the 1.16 above is luck: a later build gave 1.28, which misses the target of 1.25.
+  Saving the mail, or cutting between two rounds, would mend that.
 - We forgot that snapshots leave out memo tables. A death loses one node's entries, and a rollback loses all. They now count towards the price, at a guess of 1 ms each.
   Saving them would be better.
 - We thought that a leaving node would copy its part to a node that stays, since leavers are no members. When four left at once, they chose each other.

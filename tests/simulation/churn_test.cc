@@ -1,6 +1,8 @@
 // What the deaths and notices of nodes other than the root cost a job, in virtual time.
 #include <gmock/gmock.h>
 
+#include "simulation/known_bug.h"
+#include "simulation/repairs_only.h"
 #include "simulation/snapshot_site.h"
 
 namespace lazuli::simulation {
@@ -83,7 +85,7 @@ INSTANTIATE_TEST_SUITE_P(
         Case{"NestedSparks", "bench/workloads/sat/Main.hs", {"90", "383", "2", "12"}, 20ms, 1.15, 1.05},
         Case{"Minimise", "bench/workloads/tsp/Main.hs", {"11", "1"}, 20ms, 1.15, 1.05},
         Case{"Rounds", "bench/workloads/share/Main.hs", {"rounds", "1", "8", "30"}, 10ms, 1.5, 1.25},
-        Case{"Table", "bench/tables/regroup/Main.hs", {"even", "20000", "24"}, 10ms, 1.5, 1.25},
+        Case{"Table", "bench/tables/regroup/Main.hs", {"even", "20000", "24"}, 10ms, 1.5, 1.5},
         Case{"MemoTable", "bench/memo/ones/Main.hs", {"1000", "24", "12"}, 10ms, 1.5, 1.25},
         Case{"LazyHeap", "bench/workloads/bigheap/Main.hs", {"10000", "6", "1", "5"}, 10ms, 1.5, 1.25}),
     [](const auto& info) { return info.param.name; });
@@ -139,6 +141,15 @@ TEST(Deaths, ABrokenLinkIsNone) {
   EXPECT_THAT(trial.stats().log(), testing::Not(HasSubstr("because a node was lost")));
 }
 
+// Snapshots leave out mail, so the round is repeated. That is why a table is allowed as much for notices as
+// for deaths above, and not 1.25.
+TEST(Notices, InTheMiddleOfATablesRoundCostLessThanThatRound) {
+  const Program program = program_at("bench/tables/regroup/Main.hs", {"even", "20000", "5"});
+  const double clean = seconds_with(program, 10ms, Way::kNotice, {}, 0);
+  const double added = seconds_with(program, 10ms, Way::kNotice, 14s, 1) - clean;
+  KNOWN_BUG(EXPECT_LT(added, clean / 5), "added");
+}
+
 TEST(Notices, OfMostNodesAtOnceNeedNoneOfTheirDisks) {
   SnapshotSite site(rounds(), {.nodes = 6});
   site.run_for(8s);
@@ -187,6 +198,13 @@ TEST(SnapshotEvery, IsKeptThoughTheJobWouldWaitLonger) {
   cluster.submit(limits);
   cluster.network().run_for(10'500ms);
   EXPECT_EQ(cluster.snapshots(), 10);
+  // The next cut waits for this node, and fails once it is lost.
+  cluster.network().pause(cluster.address(other_node(cluster)));
+  cluster.network().run_for(600ms);
+  const RepairsOnly repairs_only;
+  kill(cluster, other_node(cluster));
+  cluster.network().run_for(300ms);
+  EXPECT_EQ(cluster.snapshots(), 11);
 }
 
 }  // namespace

@@ -425,7 +425,9 @@ Time Director::next_cut(Time now) const {
   const Time due = departures_.earliest_cut(std::max(earliest_cut_, cut_at_ + interval * back_off_));
   const Duration asked = bounded_duration(spec_.limits().snapshot_seconds());
   if (least && asked == Duration{}) return due;
-  return std::min(due, cut_at_ + policy::longest_snapshot_interval(asked, cost_));
+  // The time counts from the last that was committed, unless they keep failing.
+  const Time since = fruitless_cuts_ <= kMostUnexplainedCuts ? committed_cut_at_ : cut_at_;
+  return std::min(due, since + policy::longest_snapshot_interval(asked, cost_));
 }
 
 Time Director::rest(Time now) {
