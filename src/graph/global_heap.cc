@@ -273,10 +273,9 @@ bool GlobalHeap::take_back(const net::Peer& borrower) {
   return parts_->fetcher.take_back(parts_->tables.links.id_of(borrower));
 }
 
-std::optional<net::Peer> GlobalHeap::place_for(Value thunk, Value sibling, const net::Peer* sender,
-                                               size_t least_bytes) {
+std::optional<net::Peer> GlobalHeap::place_for(Value thunk, Value sibling, const net::Peer* sender) {
   const PeerId from = sender == nullptr ? kNoPeer : parts_->tables.links.id_of(*sender);
-  const PeerId place = parts_->placement.place(thunk, sibling, from, least_bytes);
+  const PeerId place = parts_->placement.place(thunk, sibling, from);
   return place == kNoPeer ? std::nullopt : std::optional(parts_->tables.links.peer(place));
 }
 

@@ -43,8 +43,7 @@ class GlobalHeap {
   // The node that this spark should be lent to, because its input lives there. An input that it
   // has in common with `sibling`, another spark, does not count. `sender` has just sent it here for its
   // input.
-  std::optional<net::Peer> place_for(Value thunk, Value sibling = {}, const net::Peer* sender = nullptr,
-                                     size_t least_bytes = 0);
+  std::optional<net::Peer> place_for(Value thunk, Value sibling = {}, const net::Peer* sender = nullptr);
   bool would_wait(Value thunk, Value sibling);
   Hands& hands();
 

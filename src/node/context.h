@@ -71,6 +71,8 @@ struct Context {
   Workshop& workshop;
   // What other jobs leave a run of the node's memory.
   std::function<size_t(RunId)> room_bytes;
+  // What all jobs leave a copy that uses so much. See Note [The race].
+  std::function<size_t(size_t used_bytes)> room_for_copy;
   // The worker of a root has ended by the job's own doing.
   std::function<void(const store::Crash&)> on_crash;
 };

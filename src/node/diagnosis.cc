@@ -84,6 +84,11 @@ bool has_large_results(const store::Stats& total, const store::Stats& root) {
          returned_bytes > kLargeResultBytes * static_cast<double>(total.sparks_created());
 }
 
+// The part of the job that ran there because spreading did not pay.
+double share_on_one_node(const store::Stats& total) {
+  return counter(total, "races_lost") > 0 ? 1 : counter(total, "at_home_seconds") / total.run_seconds();
+}
+
 // The evaluators that the job could have used, and what its user would call one.
 struct Capacity {
   size_t threads = 1;
@@ -149,15 +154,12 @@ std::vector<std::string> explain_idle_part(const wire::Tally& total, const store
                                              idleness.stretch_seconds, in_stretches);
   std::vector<std::string> notes;
 
-  // Then the idleness is the scheduler's choice, and no fault of the sparks' number. But a debt also stands
-  // for as long as sparks wait for a shared thunk, or one long spark runs.
-  if (const double share = counter(root, "in_debt_seconds") / stats.run_seconds();
-      share > 5 * kNotable &&
-      (counter(root, "threads") == 1 || idleness.stretch_seconds < 5 * kNotable * stats.run_seconds())) {
-    notes.push_back(fmt::format(
-        "spreading did not pay, so for {:.0f}% of the run most sparks were kept on one node: moving them and "
-        "their data took longer than running them. Give each more work for its input and result",
-        100 * std::min(share, 1.0)));
+  // Then the idleness is the scheduler's choice, and no fault of the sparks' number.
+  if (const double share = share_on_one_node(stats); share > 5 * kNotable) {
+    notes.push_back(
+        fmt::format("spreading did not pay, so {:.0f}% of the job ran on one node: moving sparks and "
+                    "their data took longer than running them. Give each more work for its input and result",
+                    100 * std::min(share, 1.0)));
     if (stretch > kNotable) notes.push_back(on_stretch);
     if (waiting > kNotable) notes.push_back(on_waiting);
     return notes;
@@ -183,7 +185,7 @@ std::vector<std::string> explain_idle_part(const wire::Tally& total, const store
 void suggest_table(const store::Stats& stats, const Capacity& capacity, std::vector<std::string>& notes) {
   const double lost = (counter(stats, "communicating_seconds") + counter(stats, "waiting_for_data_seconds")) /
                           capacity.seconds +
-                      counter(stats, "in_debt_seconds") / stats.run_seconds();
+                      share_on_one_node(stats);
   if (counter(stats, "rounds_of_shards") < kLeastRounds || counter(stats, "table_rounds") > 0 ||
       lost < 2 * kNotable)
     return;

@@ -80,6 +80,11 @@ void Job::on_control(const net::Peer& from, wire::Control control, Time now) {
     }
     case wire::Control::kSnapshot:
       return gathering_.on_message(from, std::move(*control.mutable_snapshot()));
+    case wire::Control::kCopyNews:
+      return on_copy_news(from, control.copy_news(), now);
+    case wire::Control::kCopyTakenBytes:
+      if (copy_) copy_->on_taken(control.copy_taken_bytes(), now);
+      return;
     case wire::Control::kGone:
       tree_.on_gone(from);
       return forget(from, /*has_left=*/true, now);
@@ -127,6 +132,7 @@ Time Job::serve(Time& now) {
   if (is_over_) return kNever;
   if (phase_ == Phase::kLoading) load(now);
   Time next = serve_worker(now);
+  next = std::min(next, serve_copy(now));
   if (now >= leaves_at_ && !is_over_ && tree_.state() == JobTree::State::kRunning) leave(now);
   if (is_over_) return kNever;
   if (tree_.state() == JobTree::State::kRunning) next = std::min(next, leaves_at_);
@@ -139,8 +145,7 @@ Time Job::serve(Time& now) {
 Time Job::serve_worker(Time& now) {
   if (!worker_ && tree_.state() == JobTree::State::kRunning) gathering_.step(now);
   if (!worker_) return kNever;
-  inputs_awaited_ -= input_->size();
-  for (const wire::Order& input : std::exchange(*input_, {})) order(input, now);
+  for (const wire::Order& input : input_.take_orders()) order(input, now);
   if (is_running() && now >= next_room_) follow_room(now);
   Time next = kNever;
   do {
@@ -212,8 +217,7 @@ void Job::on_notice(wire::Notice& notice, Time now) {
       return;
     }
     case wire::Notice::kWantsInput:
-      if (inputs_awaited_++ >= worker::kInputWindowChunks) break;
-      return fetch_input(notice.wants_input());
+      return input_.fetch(notice.wants_input());
     case wire::Notice::kMemory:
       memory_ = notice.memory();
       // Younger jobs give way to this claim.
@@ -259,19 +263,14 @@ void Job::follow_room(Time now) {
   order(room, now);
 }
 
-void Job::fetch_input(uint64_t index) {
-  const auto deliver = [weak = std::weak_ptr(input_), index](std::optional<std::string> bytes) {
-    const auto orders = weak.lock();
-    if (!orders) return;
-    wire::Order::Input& input = *orders->emplace_back().mutable_input();
-    input.set_index(index);
-    if (bytes) input.set_chunk(std::move(*bytes));
-  };
-  const Hash job = Hash::from_bytes(spec_.job());
-  const uint64_t data = index >> 32;
-  if (data == 0) return context_.store.read_input(job, index, deliver);
-  if (data > static_cast<uint64_t>(spec_.data_size())) return deliver(std::nullopt);
-  context_.data.read(job, spec_.data(static_cast<int>(data - 1)), static_cast<uint32_t>(index), deliver);
+// It runs from when the roster names this node, for as long as this node's own worker does.
+Time Job::serve_copy(Time& now) {
+  const bool is_named = !tree_.is_root() && tree_.roster().closure().copy_place == tree_.place();
+  if (is_named && is_running() && !copy_)
+    copy_.emplace(context_, run_, start_order(0).start(), most_resident_bytes(context_.settings), now);
+  if (!copy_) return kNever;
+  if (!is_named || !is_running() || is_draining_) copy_->give_up();
+  return copy_->serve(now);
 }
 
 void Job::load(Time now) {
@@ -294,13 +293,13 @@ void Job::load(Time now) {
       disk_allowance(spec_.limits().memory_bytes(), context_.settings.memory_limit_bytes,
                      context_.settings.disk_bytes));
   context_.cores.set_worker(run_, worker_.get());
-  order(start_order(), now);
+  order(start_order(room_bytes_ = context_.room_bytes(run_)), now);
   gathering_.loading().begin(now);
   if (is_draining_) drain(now);
   on_loaded(now);
 }
 
-wire::Order Job::start_order() {
+wire::Order Job::start_order(size_t room_bytes) const {
   const Settings& settings = context_.settings;
   wire::Order order;
   wire::Start& start = *order.mutable_start();
@@ -311,7 +310,7 @@ wire::Order Job::start_order() {
   start.set_start_ns(tree_.start().time_since_epoch().count());
   start.set_nodes(tree_.roster().size());
   start.set_has_peers(context_.members.all().size() > 1);
-  start.set_room_bytes(room_bytes_ = context_.room_bytes(run_));
+  start.set_room_bytes(room_bytes);
   start.set_code(context_.blocks.packed(run_));
   start.set_name(settings.name);
   start.set_evaluators(settings.evaluators);
@@ -437,6 +436,7 @@ void Job::leave(Time now) {
 }
 
 void Job::count(Time now) {
+  if (copy_) copy_->count(now);
   if (!is_running()) return on_counted(now);
   if (std::exchange(is_counting_, true)) return;
   wire::Order count;
@@ -453,7 +453,7 @@ void Job::take_count(wire::Notice::Counted& counted, Time now) {
   busy_ = Duration(counted.busy_ns());
   const Duration evaluated(counted.evaluated_ns());
   const Duration lately = evaluated - std::exchange(evaluated_, evaluated);
-  tally_.mutable_progress()->set_nodes_working(lately > Duration{} ? 1 : 0);
+  tally_.mutable_progress()->set_nodes_working(lately > Duration{} || has_copy() ? 1 : 0);
   // A crowd on another node excuses a run only if something of the run was ended there.
   tally_.mutable_progress()->set_crowded_bytes(tree_.is_root() ? crowded_bytes_ : ran_short_at_bytes_);
   // The worker sets it while it waits for a full disk. It cannot be doing that if it evaluates.
@@ -493,7 +493,8 @@ void Job::note_turns(Duration evaluated) {
   const double others = seconds(turns.of_other_users);
   const double demand = std::min(1.0, (seconds(evaluated) + own + others) / span);
   tally_.mutable_progress()->set_demand(demand);
-  tally_.mutable_progress()->set_lost_to_own_jobs(own > 0 ? demand * own / std::max(own, span - others) : 0);
+  tally_.mutable_progress()->set_lost_to_own_jobs(
+      own > 0 && !has_copy() ? demand * own / std::max(own, span - others) : 0);
 }
 
 void Job::send(const net::Peer& to, const wire::Control& control, net::Priority priority) {

@@ -20,7 +20,9 @@
 #include <vector>
 
 #include "node/context.h"
+#include "node/copy.h"
 #include "node/early_messages.h"
+#include "node/input_feed.h"
 #include "node/job_tree.h"
 #include "node/machine_use.h"
 #include "node/relay.h"
@@ -69,7 +71,9 @@ class Job {
   // It is draining, and the root has neither ended the run nor let it go.
   [[nodiscard]] virtual bool owes_snapshot() const;
   // Something has happened since serve() that it must see to.
-  [[nodiscard]] bool is_due() const { return worker_ && (has_new_orders_ || !input_->empty()); }
+  [[nodiscard]] bool is_due() const {
+    return (worker_ && (has_new_orders_ || input_.has_orders())) || (copy_ && copy_->is_due());
+  }
   [[nodiscard]] bool is_root() const { return tree_.is_root(); }
   // The job's id, if this is its root.
   [[nodiscard]] const std::optional<Hash>& root_of() const { return root_of_; }
@@ -78,6 +82,9 @@ class Job {
   // Of all evaluators.
   [[nodiscard]] Duration busy_time() const { return busy_; }
   [[nodiscard]] size_t used_bytes() const { return is_running() ? memory_.used_bytes() : 0; }
+  // These two are for Note [The race].
+  [[nodiscard]] bool has_copy() const { return copy_ && copy_->is_running(); }
+  [[nodiscard]] size_t copy_bytes() const { return copy_ ? copy_->used_bytes() : 0; }
   [[nodiscard]] bool has_been_large() const { return has_been_large_; }
   // Whether the machine lacks more than this run's other processes on it hold. A kill for want of memory is
   // then not the job's doing.
@@ -98,6 +105,7 @@ class Job {
   virtual void on_death(const Death& death, Time now);
   virtual void on_ending(const Ending& ending, Time now);
   virtual void on_tree_ended(Time now);
+  virtual void on_copy_news(const net::Peer& /*from*/, const wire::CopyNews& /*news*/, Time /*now*/) {}
 
   // It is dropped unless the worker is running.
   void order(const wire::Order& order, Time now);
@@ -121,7 +129,7 @@ class Job {
   enum class Phase : uint8_t { kLoading, kRunning, kStopping, kStopped };
 
   void load(Time now);
-  wire::Order start_order();
+  [[nodiscard]] wire::Order start_order(size_t room_bytes) const;
   void refuse_to_load(const std::string& reason, Time now);
   Time serve_worker(Time& now);
   void hear_worker(Time now);
@@ -129,7 +137,7 @@ class Job {
   void tell_loss(const net::Peer& peer, Time now);
   [[nodiscard]] bool is_new_room(size_t room_bytes) const;
   void follow_room(Time now);
-  void fetch_input(uint64_t index);
+  Time serve_copy(Time& now);
   void take_count(wire::Notice::Counted& counted, Time now);
   void send_gone(const net::Peer& to);
   void note_turns(Duration evaluated);
@@ -153,9 +161,8 @@ class Job {
   Time stopped_by_ = kNever;
   Time next_room_;
   EarlyMessages early_;
-  // The store may answer after the job has ended.
-  std::shared_ptr<std::vector<wire::Order>> input_ = std::make_shared<std::vector<wire::Order>>();
-  size_t inputs_awaited_ = 0;
+  InputFeed input_{context_, spec_};
+  std::optional<Copy> copy_;  // It stays once it has ended, so that it is not begun again.
   std::shared_ptr<void> wait_for_code_;
   std::optional<net::Peer> first_parent_;
   Time leaves_at_ = kNever;  // After a failure, in case the root does not hear of it.

@@ -47,6 +47,11 @@ void JobTree::spread(Time now) {
 
 void JobTree::update_roster(std::span<const net::Peer> members) { roster_.update(members); }
 
+void JobTree::close(sched::Roster::Closure closure, Time now) {
+  roster_.close(closure);
+  pulse(now);
+}
+
 void JobTree::pulse(Time now) {
   ++sequence_;
   pass_on(now);

@@ -44,6 +44,7 @@ Node::Node(net::Transport& transport, Settings settings, sched::Clock& clock, Wo
                cores_,
                workshop,
                [this](RunId run) { return room_for(*jobs_.at(run)); },
+               std::bind_front(&Node::room_for_copy, this),
                std::bind_front(&Node::tell_of_crash, this)},
       last_crash_(settings_.previous_crash) {}
 
@@ -259,6 +260,17 @@ size_t Node::room_for(Job& job) const {
   }
   job.note_neighbours(room_bytes, is_crowded ? room_bytes : 0, shortage);
   return room_bytes;
+}
+
+// No job's room depends on a copy, so it keeps well clear of the machine's end too.
+size_t Node::room_for_copy(size_t used_bytes) const {
+  constexpr size_t kMachineParts = 4;
+  size_t taken_bytes = 0;
+  for (const auto& [run, job] : jobs_) taken_bytes += job->used_bytes() + job->copy_bytes();
+  const size_t limit_bytes = settings_.memory_limit_bytes;
+  const size_t room_bytes = limit_bytes - std::min(limit_bytes, taken_bytes - used_bytes);
+  if (used_bytes < kSmallJobBytes || !settings_.free_memory) return room_bytes;
+  return std::min(room_bytes, (used_bytes + settings_.free_memory().bytes()) / kMachineParts);
 }
 
 void Node::remove_finished_jobs() {

@@ -67,6 +67,7 @@ class Node : public net::Process, private store::NodeLink::Listener {
   void remove_finished_jobs();
   // Also tells the job whether it is crowded.
   size_t room_for(Job& job) const;
+  [[nodiscard]] size_t room_for_copy(size_t used_bytes) const;
 
   Settings settings_;
   net::Transport& transport_;

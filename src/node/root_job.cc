@@ -50,6 +50,8 @@ wire::Spec make_spec(const store::RootOrder& order, const code::Executable& exec
   *spec.mutable_data() = order.data();
   spec.set_input_bytes(order.input_bytes());
   for (const code::NamedBlock& block : executable.blocks) spec.mutable_blocks()->append(block.hash.view());
+  spec.mutable_entry()->set_block(std::string(executable.entry.block.view()));
+  spec.mutable_entry()->set_index(executable.entry.index);
   return spec;
 }
 
@@ -82,7 +84,8 @@ RootJob::RootJob(const Context& context, RunId run, const store::RootOrder& orde
       last_pulse_(now),
       pulse_interval_(kFirstPulse),
       lost_workers_(order.rollbacks(), order.earlier_starts()),
-      director_(context, order, mutable_spec(), tree(), gathering()) {
+      director_(context, order, mutable_spec(), tree(), gathering()),
+      race_(context, run, order, spec(), tree()) {
   context.blocks.open(run, job_, split_hashes(spec().blocks()), 0, {});
   count_members(tree().roster().size());
 }
@@ -90,12 +93,11 @@ RootJob::RootJob(const Context& context, RunId run, const store::RootOrder& orde
 void RootJob::on_loaded(Time now) {
   if (director_.is_restored()) {
     result_bytes_ = director_.stored_bytes();
-    repeated_bytes_ = director_.repeated_bytes();
+    printed_bytes_ = result_bytes_ - director_.repeated_bytes();
     return follow_roster({}, now);
   }
   wire::Order start;
-  start.mutable_start_root()->set_block(std::string(executable_.entry.block.view()));
-  start.mutable_start_root()->set_index(executable_.entry.index);
+  *start.mutable_start_root() = spec().entry();
   order(start, now);
   // A later attempt replaces the earlier one wherever that still runs.
   if (spec().is_restart()) spread(now);
@@ -138,6 +140,7 @@ Time RootJob::direct_snapshots(Time now) {
   if (!director_.take_news()) return next;
   if (director_.is_restored() && !tree().has_spread()) {
     tree().spread(now);
+    race_.begin(now);
   } else if (director_.has_chosen()) {
     pulse(now);
     if (is_running() && !director_.is_restoring()) return now;
@@ -167,12 +170,16 @@ Time RootJob::look_for_spare(Time now) {
 void RootJob::spread(Time now) {
   if (!is_running() || tree().has_spread()) return;
   tree().spread(now);
+  race_.begin(now);
+  pulse_interval_ =
+      std::min(pulse_interval_, now - last_pulse_ + std::min(race_.interval(now), pulse_interval_));
   follow_roster({}, now);
 }
 
 void RootJob::pulse(Time now) {
   last_pulse_ = now;
-  pulse_interval_ = pulses_until_trace_ > 1 ? kNewsInterval : JobTree::kPulseInterval;
+  pulse_interval_ =
+      pulses_until_trace_ > 1 ? kNewsInterval : std::min(JobTree::kPulseInterval, race_.interval(now));
   tree().pulse(now);
   count(now);
 }
@@ -183,6 +190,7 @@ void RootJob::on_counted(Time now) {
   forecast_.note(progress.top_sparks(), progress.top_sparks_done(), now);
   const wire::Tally tally = total(now);
   context().store.report(job_, tally.stats(), tally.progress());
+  if (race_.on_counted(own_tally(), tally, now)) follow_roster({}, now);
   director_.on_counted(own_tally().stats(), tally.stats(), now);
   const LostWorkers::NewRun due = lost_workers_.note(tally.stats(), tree().roster().size());
   if (most_commits_ == UINT64_MAX && due != LostWorkers::NewRun::kNotYet) {
@@ -215,19 +223,32 @@ void RootJob::on_notice(wire::Notice& notice, Time now) {
   if (notice.has_has_spare()) return spread(now);
   if (!notice.has_output()) return Job::on_notice(notice, now);
   if (!is_running()) return;
-  std::string_view output = notice.output();
-  untaken_bytes_ += output.size();
-  // What it printed before it was held can only have been in its memory.
-  if (untaken_bytes_ > 2 * worker::kOutputWindowBytes + 2 * context().settings.memory_limit_bytes)
+  untaken_bytes_ += notice.output().size();
+  if (untaken_bytes_ > worker::most_untaken_bytes(context().settings.memory_limit_bytes))
     throw Error("it went on printing");
-  output.remove_prefix(std::min(repeated_bytes_, output.size()));
-  repeated_bytes_ -= notice.output().size() - output.size();
-  result_bytes_ += output.size();
-  context().store.write_result(job_, output);
+  write_output(notice.output(), printed_bytes_ += notice.output().size());
   if (context().store.result_has_room(job_)) on_result_room(now);
 }
 
+void RootJob::on_copy_news(const net::Peer& from, const wire::CopyNews& news, Time now) {
+  if (!is_running() || passed_limit_ || !race_.on_news(from, news, now)) return;
+  write_output(news.output(), news.printed_bytes());
+  if (news.has_outcome()) {
+    const bool is_error = news.outcome().has_error();
+    return on_ending(
+        {is_error ? Ending::Kind::kProgramError : Ending::Kind::kFinished, news.outcome().error()}, now);
+  }
+  if (context().store.result_has_room(job_)) on_result_room(now);
+}
+
+void RootJob::write_output(std::string_view output, uint64_t end) {
+  if (end <= result_bytes_) return;
+  const uint64_t new_bytes = end - std::exchange(result_bytes_, end);
+  context().store.write_result(job_, output.substr(output.size() - new_bytes));
+}
+
 void RootJob::on_result_room(Time now) {
+  race_.take_output();
   if (untaken_bytes_ < worker::kOutputWindowBytes / 2) return;
   wire::Order taken;
   taken.set_output_taken_bytes(std::exchange(untaken_bytes_, 0));
@@ -433,6 +454,7 @@ wire::Tally RootJob::total(Time now) {
   // A search makes new sparks in every turn.
   if (const std::optional<Duration> left = forecast_.time_left(now); left && !tally.stats().has_search())
     tally.mutable_progress()->set_top_sparks_seconds_left(seconds(*left));
+  race_.describe(*tally.mutable_stats());
   explain_losses(*tally.mutable_stats());
   director_.describe(*tally.mutable_stats(), *tally.mutable_progress(), now);
   if (was_refused_memory_) tally.mutable_progress()->set_is_root_slow(true);

@@ -9,6 +9,7 @@
 #include "code/executable.h"
 #include "node/job.h"
 #include "node/lost_workers.h"
+#include "node/race.h"
 #include "node/snapshots/director.h"
 #include "policy/forecast.h"
 
@@ -44,6 +45,9 @@ class RootJob : public Job {
   void on_death(const Death& death, Time now) override;
   void on_ending(const Ending& ending, Time now) override;
   void on_tree_ended(Time now) override;
+  void on_copy_news(const net::Peer& from, const wire::CopyNews& news, Time now) override;
+  // `output` ends at byte `end` of the job's. The store gets whatever of it is new.
+  void write_output(std::string_view output, uint64_t end);
   bool is_smaller_than(uint64_t node_bytes);
   // These three return whether they have given the job back. The first is for a run that ended for memory,
   // and the second looks at its snapshot and its repairs.
@@ -84,6 +88,7 @@ class RootJob : public Job {
   Duration pulse_interval_;
   int pulses_until_trace_ = 0;
   uint64_t result_bytes_ = 0;
+  uint64_t printed_bytes_ = 0;  // The store may have more, from before a snapshot or from the copy.
   uint64_t untaken_bytes_ = 0;  // Of that: the worker has not been told to go on.
   bool looks_for_spare_ = false;
   std::optional<std::string> passed_limit_;  // The message.
@@ -94,7 +99,7 @@ class RootJob : public Job {
   uint64_t most_commits_ =
       UINT64_MAX;  // Of snapshots. It then ends, for those workers' nodes to join the next.
   Director director_;
-  uint64_t repeated_bytes_ = 0;  // The store has what the run prints next.
+  Race race_;
   bool is_handing_over_ = false;
   bool has_worker_died_ = false;
   bool was_refused_memory_ = false;

@@ -28,9 +28,6 @@ inline constexpr size_t kManySparks = 256;
 inline Hint kPrices{"prices"};
 // What any spark costs its lender.
 inline constexpr Duration kCostOfSpark = 1us;
-// A spark can be worth waking thieves for, and gone when they ask. The debt stops that only once there are
-// loans, so one is made after so many wakes for each node.
-inline constexpr size_t kMostVainWakes = 4;
 inline constexpr int kSiblingWaitParts = 4;
 
 // A spark that would only wait for its input is not lent at first.

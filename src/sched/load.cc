@@ -41,6 +41,10 @@ Duration Scheduler::all_worked() const {
   return sum;
 }
 
+Duration Scheduler::longest_task() const {
+  return std::ranges::max_element(evaluators_, {}, &Evaluator::longest_task)->longest_task;
+}
+
 ResultSamples::Counts Scheduler::result_samples() const {
   ResultSamples::Counts counts;
   for (const Evaluator& evaluator : evaluators_) evaluator.result_samples.add_to(counts);

@@ -51,6 +51,7 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   share_with_long(Tasks::band(task), took);
   if (drops_sparks_) machine_.sparks().clear();
   const bool made_sparks = machine_.sparks().size() > 0;
+  if (has_peers_) self.longest_task = std::max(self.longest_task, task.ran_alone + took);
   const bool awaits_loop = made_sparks && publish_sparks(task, took, now);
   if (const size_t length = machine_.sparks().take_list(); length > 0 && has_peers_)
     note_list(length, Tasks::urgency(task) == Urgency::kDemanded);

@@ -183,6 +183,8 @@ class Scheduler {
   // the node's time.
   [[nodiscard]] Duration worked() const;
   [[nodiscard]] Duration all_worked() const;
+  // For which any task has run without making a spark, since the job has had other nodes.
+  [[nodiscard]] Duration longest_task() const;
   [[nodiscard]] ResultSamples::Counts result_samples() const;
   // Whether it runs anything that may be garbage.
   [[nodiscard]] bool is_speculating() const {
@@ -205,6 +207,7 @@ class Scheduler {
     std::atomic<bool> hides_sparks = false;  // Its run would not end at a spark.
 
     alignas(heap::kCacheLineBytes) std::atomic<Duration> worked{};
+    Duration longest_task{};
     bool has_shown = false;                  // Its last run ended for its sparks.
     uint32_t last_code = 0;                  // Of the last spark that it has shown.
     std::array<uint32_t, 16> noted_codes{};  // By hash.

@@ -134,8 +134,8 @@ class Evaluation : public Work,
   void on_blocked(Value remote, bool demanded, uint64_t task) override;
   void on_woken(uint64_t token) override;
   std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender) override {
-    return global_heap_.place_for(thunk, sibling, sender,
-                                  stealing_.least_drawing_bytes(thunk.header().low()));
+    const std::optional<net::Peer> home = global_heap_.place_for(thunk, sibling, sender);
+    return home && stealing_.takes_work(*home) ? home : std::nullopt;
   }
   bool is_input(Value remote, Header spark) override { return global_heap_.is_input(remote, spark); }
   void on_sparked(Header header) override { global_heap_.on_sparked(header); }
@@ -152,10 +152,6 @@ class Evaluation : public Work,
 
   void send_steal(const net::Peer& to, std::string bytes) override;
   [[nodiscard]] bool has_dealings() const override { return watches_ > 0; }
-  [[nodiscard]] Duration moving_time() const override {
-    return timeline_.totals()[Activity::kCommunicating] + collected_for_peers_ * machine_.evaluators();
-  }
-  [[nodiscard]] bool is_filling_up() const override { return used_bytes_ > room_bytes_ / 3; }
   void send_about_shards(const net::Peer& to, std::string bytes, net::Priority priority) override;
   void wake_loop() override { context_.node.wake(); }
 
@@ -203,7 +199,6 @@ class Evaluation : public Work,
   // Where the last task to block did so, while evaluators have nothing to do but wait for data.
   std::optional<uint32_t> stalled_at_;
   Duration waited_{};
-  Duration collected_for_peers_{};
   std::map<uint32_t, Duration> waits_;
   std::atomic<bool> may_run_ = true;
   std::atomic<uint8_t> news_ = 0;

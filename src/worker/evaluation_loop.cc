@@ -39,7 +39,6 @@ void Evaluation::perform(Activity activity, Time& now, const Work& work) {
   now = now_ = context_.clock.read(now_);
   const Duration collected =
       std::min(machine_.heap().statistics().collection_time - collected_before, now - start);
-  if (activity == Activity::kCommunicating) collected_for_peers_ += collected;
   const Duration ahead = std::min(global_heap_.counters().ahead_time - ahead_before, now - collected - start);
   timeline_.add(Activity::kEvaluating, start, start + ahead);
   timeline_.add(activity, start + ahead, now - collected);

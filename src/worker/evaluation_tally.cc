@@ -100,7 +100,7 @@ void Evaluation::count(wire::Tally& tally) {
   more("resumed_copies", graph.resumed_copies);
   more("loans_taken_back", graph.loans_taken_back);
   more("rounds_of_shards", scheduler_.dealer().spread_lists());
-  (*stats.mutable_more())["in_debt_seconds"] = seconds(stealing_.time_in_debt());
+  (*stats.mutable_more())["max_task_seconds"] = seconds(scheduler_.longest_task());
   (*stats.mutable_more())["repeated_seconds"] = seconds(global_heap_.repeated_work());
   more("loans_cancelled", graph.loans_cancelled);
   more("detours", graph.detours);

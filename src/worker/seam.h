@@ -20,6 +20,10 @@ namespace lazuli::worker {
 inline constexpr size_t kMaxNoticeBytes = size_t{4} << 20;
 // A root is held while this much of its output has not been taken.
 inline constexpr size_t kOutputWindowBytes = size_t{1} << 20;
+// What it printed before it was held can only have been in its memory.
+inline size_t most_untaken_bytes(size_t memory_limit_bytes) {
+  return 2 * (kOutputWindowBytes + memory_limit_bytes);
+}
 // A worker asks for no more chunks of input while so many have not come.
 inline constexpr size_t kInputWindowChunks = 8;
 

@@ -143,7 +143,7 @@ void Worker::follow_roster(const wire::Order::Roster& order) {
       order.has_first_victim() ? std::optional(net::Peer::from_bytes(order.first_victim())) : std::nullopt);
 }
 
-void Worker::start_root(const wire::Order::Entry& order) {
+void Worker::start_root(const wire::Entry& order) {
   const code::MappedEntry* entry =
       code::Loader::instance().find({Hash::from_bytes(order.block()), order.index()});
   if (entry == nullptr) return refuse("the compiled program lacks its entry");

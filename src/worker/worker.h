@@ -39,7 +39,7 @@ class Worker {
 
  private:
   void follow_roster(const wire::Order::Roster& order);
-  void start_root(const wire::Order::Entry& order);
+  void start_root(const wire::Entry& order);
   void hold_root();
   void tell_output();
   void tell_memory();

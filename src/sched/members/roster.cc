@@ -57,6 +57,8 @@ Roster Roster::decode(std::string_view bytes, Members members) {
       throw Error("malformed roster: place {} cannot be absent", place);
     roster.absent_.insert(place);
   }
+  roster.closure_ = {in.varint(), in.byte() != 0};
+  if (roster.closure_.copy_place >= roster.size()) throw Error("malformed roster: its copy is on no node");
   return roster;
 }
 
@@ -68,6 +70,8 @@ std::string Roster::encode() const {
   for (const net::Peer& peer : joined_) peer.write(out);
   out.varint(absent_.size());
   for (const size_t place : absent_) out.varint(place);
+  out.varint(closure_.copy_place);
+  out.byte(closure_.is_home ? 1 : 0);
   return out.take();
 }
 
@@ -90,6 +94,11 @@ bool Roster::update(std::span<const net::Peer> members) {
   absent_ = std::move(absent);
   ++version_;
   return true;
+}
+
+void Roster::close(Closure closure) {
+  closure_ = closure;
+  ++version_;
 }
 
 const net::Peer& Roster::at(size_t place) const {

@@ -32,6 +32,15 @@ class Roster {
   // Above this many nodes, thieves must not all go to one victim.
   static constexpr size_t kLarge = 64;
 
+  // The nodes that are to take no more of the run's work. They finish what they have, and serve their data.
+  // See Note [The race].
+  struct Closure {
+    size_t copy_place = 0;  // Of the one that runs a copy of the job, or 0.
+    bool is_home = false;   // All but the root.
+
+    bool operator==(const Closure&) const = default;
+  };
+
   // `members` need not include the root.
   Roster(const net::Peer& root, Members members);
   // The encoding leaves out the members. Throws Error.
@@ -40,6 +49,7 @@ class Roster {
 
   // Follows the cluster's sorted membership. Returns whether anything changed.
   bool update(std::span<const net::Peer> members);
+  void close(Closure closure);
 
   // Grows with every change.
   [[nodiscard]] uint64_t version() const { return version_; }
@@ -54,6 +64,11 @@ class Roster {
   }
   [[nodiscard]] const net::Peer& root() const { return root_; }
   [[nodiscard]] bool is_present(size_t place) const { return !absent_.contains(place); }
+  [[nodiscard]] size_t present() const { return size() - absent_.size(); }
+  [[nodiscard]] const Closure& closure() const { return closure_; }
+  [[nodiscard]] bool takes_work(size_t place) const {
+    return place == 0 || (!closure_.is_home && place != closure_.copy_place);
+  }
   [[nodiscard]] bool has_absent() const { return !absent_.empty(); }
   [[nodiscard]] std::optional<size_t> place_of(const net::Peer& peer) const;
   // Those that are present, in the same order in every job.
@@ -84,6 +99,7 @@ class Roster {
   uint64_t version_ = 1;
   std::vector<net::Peer> joined_;
   std::set<size_t> absent_;
+  Closure closure_;
 };
 
 }  // namespace lazuli::sched

@@ -14,8 +14,8 @@ void Dealer::on_thief(const net::Peer& thief, size_t evaluators) {
   if (widths_.size() < kMostShards) widths_[thief] = evaluators;
 }
 
-void Dealer::on_peer_lost(const net::Peer& peer) {
-  widths_.erase(peer);
+void Dealer::keep_only(absl::FunctionRef<bool(const net::Peer&)> takes_work) {
+  std::erase_if(widths_, [&](const auto& entry) { return entry.first && !takes_work(*entry.first); });
   rounds_.clear();
 }
 

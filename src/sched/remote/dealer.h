@@ -9,6 +9,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstddef>
 #include <cstdint>
@@ -30,7 +31,7 @@ class Dealer {
 
   // Only nodes that have asked for work are given shards.
   void on_thief(const net::Peer& thief, size_t evaluators);
-  void on_peer_lost(const net::Peer& peer);
+  void keep_only(absl::FunctionRef<bool(const net::Peer&)> takes_work);
 
   // Where the next spark of a list is to run, whose shard is at `home`.
   Node deal(uint32_t code, const Node& home);

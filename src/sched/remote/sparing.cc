@@ -22,11 +22,6 @@ Duration Sparing::batch_time() const {
   return std::max(policy::kLeastBatchTime, policy::kBatchRoundTrips * round_trip_);
 }
 
-size_t Sparing::least_drawing_bytes(uint32_t code) const {
-  return debt_.least_drawing_bytes(scheduler_.grains().mean_at_any_depth(code).value_or(Duration::max()),
-                                   scheduler_.has_listed(code));
-}
-
 Appetite Sparing::appetite(Time now) {
   const Scheduler::Load load = scheduler_.load();
   const size_t width = scheduler_.evaluators();
@@ -88,8 +83,7 @@ bool Sparing::is_worth_reordering(const Group& group, Time now) const {
 bool Sparing::is_worth_lending(const Group& group, Duration each) const {
   if (!policy::kPrices) return true;
   const bool is_further = !group.is_borrowed() && group.number() == last_lent_group_;
-  const bool is_trial = wakes_without_loan_ > policy::kMostVainWakes * nodes_;
-  const Duration price = (is_trial ? Duration{} : delay() / (is_further ? 2 : 1)) + debt_.surcharge();
+  const Duration price = delay() / (is_further ? 2 : 1);
   const size_t turns = (group.size() - 1) / (2 * scheduler_.evaluators()) + 1;
   return times(each - policy::kCostOfSpark, turns) > price;
 }
@@ -135,9 +129,6 @@ bool Sparing::suits(const Group& group, const Appetite& appetite, Time now) {
     return false;
   const std::optional<Duration> each = scheduler_.expected_time(group);
   if (awaits_hands(group) || (each && would_end_last(group, *each, appetite))) return false;
-  // Nothing bounds what a hand costs that could not be dealt.
-  if (debt_.surcharge() > batch_time() && heap_.hands().has_hand(group.thunk(), group.sibling()))
-    return false;
   if (scheduler_.ballast().holds(group, scheduler_.likely_time(group), appetite.kind == Wish::kIdle, now))
     return false;
   switch (appetite.kind) {
@@ -155,13 +146,11 @@ bool Sparing::suits(const Group& group, const Appetite& appetite, Time now) {
     case Wish::kIdle:
       break;
   }
+  if (!each) return true;
   // A mean says little of one spark. Its own wait says how long its siblings are taking.
   const Duration waited = group.is_borrowed()
                               ? Duration{}
                               : std::max(now - group.made_at(), Duration{}) / policy::kSiblingWaitParts;
-  if (!each)
-    return policy::kSiblingWaitParts * policy::kSiblingWaitParts * waited >= debt_.surcharge() ||
-           group.is_borrowed();
   return is_worth_lending(group, std::max(*each, waited / static_cast<int64_t>(group.size() + group.gone())));
 }
 
@@ -236,7 +225,6 @@ Batch Sparing::spare(const Appetite& appetite, size_t thieves, Time now) {
   const Grains::Key key = group->key();
   batch.is_own = !group->is_borrowed();
   last_lent_group_ = group->number();
-  wakes_without_loan_ = 0;
   do {
     move_to(batch, *group, count - batch.thunks.size());
     if (!is_scattered) break;

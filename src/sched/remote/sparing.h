@@ -17,7 +17,6 @@
 #include <vector>
 
 #include "graph/global_heap.h"
-#include "policy/debt.h"
 #include "sched/scheduler.h"
 
 namespace lazuli::sched {
@@ -56,12 +55,7 @@ class Sparing {
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
   // With what a message costs its two ends.
   [[nodiscard]] Duration delay() const;
-  policy::Debt& debt() { return debt_; }
-  [[nodiscard]] size_t least_drawing_bytes(uint32_t code) const;
-  void on_sleepers_woken(Time now) {
-    sleepers_woke_at_ = now;
-    ++wakes_without_loan_;
-  }
+  void on_sleepers_woken(Time now) { sleepers_woke_at_ = now; }
 
   Appetite appetite(Time now);
   // Whether spare() would give an idle node anything.
@@ -99,12 +93,10 @@ class Sparing {
   Scheduler& scheduler_;
   graph::GlobalHeap& heap_;
   Sparks& sparks_;
-  policy::Debt debt_{scheduler_.evaluators()};
   bool is_presumed_slow_ = false;
   size_t nodes_ = 1;
   Duration round_trip_ = 200us;
   Time sleepers_woke_at_;
-  size_t wakes_without_loan_ = 0;
   std::optional<uint64_t> last_lent_group_;
   Deal deal_;
   std::vector<SparkQueue::Spark> taken_;

@@ -45,6 +45,25 @@ void Stealing::set_roster(const Roster& roster, const std::optional<net::Peer>& 
   sparing_.set_nodes(nodes_);
   if (nodes_ > 1) scheduler_.on_peers(/*are_at_work=*/true);
   if (first_victim) hint_ = first_victim;
+  const Roster::Closure before = roster_ ? roster_->closure() : Roster::Closure{};
+  roster_ = roster;
+  if (roster.closure() != before) follow_closure();
+}
+
+bool Stealing::takes_work(const net::Peer& peer) const {
+  return !roster_ || roster_->closure() == Roster::Closure{} ||
+         roster_->takes_work(roster_->place_of(peer).value_or(SIZE_MAX));
+}
+
+// Nodes forget what a closed one has asked for, so it asks afresh when it is opened.
+void Stealing::follow_closure() {
+  std::erase_if(waiters_, [&](const Waiter& waiter) { return !takes_work(waiter.thief); });
+  std::erase_if(sleepers_, [&](const auto& sleeper) { return !takes_work(sleeper.first); });
+  scheduler_.dealer().keep_only([&](const net::Peer& peer) { return takes_work(peer); });
+  if (const bool was_closed = std::exchange(is_closed_, !takes_work(self_)); was_closed == is_closed_) return;
+  held_lifelines_.clear();
+  refusals_ = 0;
+  hint_ = root_;
 }
 
 void Stealing::send(const net::Peer& to, const wire::Steal& message) {
@@ -101,7 +120,7 @@ void Stealing::on_message(const net::Peer& from, std::string_view bytes, Time no
 void Stealing::on_peer_lost(const net::Peer& peer) {
   if (question_ && question_->victim == peer) question_->deadline = {};
   forget_waiter(peer);
-  scheduler_.dealer().on_peer_lost(peer);
+  scheduler_.dealer().keep_only([&](const net::Peer& other) { return other != peer; });
   bundles_.on_peer_lost(peer);
   leads_.forget(peer);
   lenders_.erase(peer);
@@ -120,11 +139,6 @@ Time Stealing::step(Time now) {
   if (host_.has_dealings()) quiet_from_ = now + policy::kQuietTime;
   const bool has_all_work = root_ == self_ && now >= quiet_from_;
   scheduler_.on_peers(!has_all_work);
-  const size_t width = scheduler_.evaluators();
-  if (root_ == self_)
-    sparing_.debt().book(host_.moving_time(),
-                         host_.has_dealings() ? width - std::min(scheduler_.tasks().ready(), width) : 0, now);
-  if (host_.is_filling_up()) sparing_.debt().forgive();
   wake_for_spare(now);
   scheduler_.set_has_sleepers(!sleepers_.empty() || has_waiters());
   return has_all_work ? kNever : steal(now);
@@ -145,9 +159,10 @@ Time Stealing::steal(Time now) {
   const Time rests_until = std::max(rests_until_, relieved_until_);
   if (question_ && now >= question_->deadline) on_no_work();
   if (question_) return question_->deadline;
-  if (is_stopped_ || now < rests_until) withdraw();
+  const bool asks = !is_stopped_ && !is_closed_;
+  if (!asks || now < rests_until) withdraw();
   if (now < rests_until) return rests_until;
-  return is_stopped_ || (near_.empty() && far_.empty()) ? kNever : seek(now);
+  return !asks || (near_.empty() && far_.empty()) ? kNever : seek(now);
 }
 
 Time Stealing::seek(Time now) {
@@ -344,7 +359,7 @@ void Stealing::on_request(const net::Peer& from, const wire::Request& request, T
                           read_kinds(request.held()),
                           request.is_new(),
                           is_slow ? turns * share_ / request.slow_share() : 1};
-  scheduler_.dealer().on_thief(from, evaluators);
+  if (takes_work(from)) scheduler_.dealer().on_thief(from, evaluators);
   sparing_.set_round_trip(host_.estimate(from).round_trip);
   const Batch batch = sparing_.spare(appetite, 1, now);
   const Occasion occasion = request.takes_bundles() ? Occasion::kRequestForBundles : Occasion::kRequest;
@@ -417,7 +432,6 @@ void Stealing::grant(const net::Peer& to, const Batch& batch, Occasion occasion,
   const Grains::Key key{batch.thunks.front().header().low(), batch.runs.front().rank.depth_words};
   const std::optional<Duration> mean = scheduler_.grains().mean(key);
   if (mean) write_timing(*grant.mutable_timing(), key, *mean, 1);
-  sparing_.debt().on_lent(mean.value_or(Duration{}) * std::ssize(batch.thunks), now);
   if (!is_unasked) forget_waiter(to);
   grant.set_is_own(batch.is_own);
   grant.set_hops(batch.hops);

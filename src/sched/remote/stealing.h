@@ -52,9 +52,6 @@ class Stealing {
     [[nodiscard]] virtual net::LinkEstimate estimate(const net::Peer& peer) const = 0;
     // Whether any loan or request is open between this node and another.
     [[nodiscard]] virtual bool has_dealings() const = 0;
-    // That this node's threads have spent on moving sparks and data, in all.
-    [[nodiscard]] virtual Duration moving_time() const = 0;
-    [[nodiscard]] virtual bool is_filling_up() const = 0;
   };
 
   struct Counters {
@@ -84,8 +81,8 @@ class Stealing {
   void push(const net::Peer& to, const Batch& batch, Time now) {
     grant(to, batch, Occasion::kPlacement, now);
   }
-  // The least input that should draw a spark with this code to another node.
-  size_t least_drawing_bytes(uint32_t code) { return sparing_.least_drawing_bytes(code); }
+  // See Roster::takes_work().
+  [[nodiscard]] bool takes_work(const net::Peer& peer) const;
   bool has_spare(Time now) { return sparing_.has_spare(now); }
   [[nodiscard]] bool has_waiters() const { return !waiters_.empty(); }
   // Grants what it can of the requests that stand here.
@@ -93,7 +90,6 @@ class Stealing {
   // Call it after the scheduler has run. Returns when to call it again if nothing else happens.
   Time step(Time now);
 
-  Duration time_in_debt() { return sparing_.debt().time_in_debt(); }
   [[nodiscard]] const Counters& counters() const { return counters_; }
 
  private:
@@ -113,6 +109,8 @@ class Stealing {
     Time idle_at;  // One that has asked ahead will have run out by then.
   };
   using Kinds = google::protobuf::RepeatedPtrField<wire::Kind>;
+
+  void follow_closure();
 
   // The thief.
   Time steal(Time now);
@@ -154,6 +152,7 @@ class Stealing {
   const CodeNumbers& code_;
   std::minstd_rand random_;
 
+  std::optional<Roster> roster_;
   std::vector<net::Peer> near_;
   std::vector<net::Peer> far_;
   std::vector<net::Peer> lifelines_;
@@ -164,6 +163,7 @@ class Stealing {
   bool has_heard_ = false;  // From any node, which may come before the roster.
   Time quiet_from_;         // If this is the root, no other node has had work since.
   bool is_stopped_ = false;
+  bool is_closed_ = false;  // By the roster.
   Time rests_until_;
   Time relieved_until_;
   double share_ = 0;  // As in Pace.

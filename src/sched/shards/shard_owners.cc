@@ -50,7 +50,8 @@ std::vector<net::Peer> ShardOwners::assign(size_t shards) const {
   std::vector<bool> are_able;
   for (size_t place = 0; place < roster_->size(); ++place) {
     const net::Peer& peer = roster_->at(place);
-    are_able.push_back(is_able(peer) && (peer == self_ || roster_->is_present(place)));
+    are_able.push_back(is_able(peer) &&
+                       (peer == self_ || (roster_->is_present(place) && roster_->takes_work(place))));
   }
   if (std::ranges::count(are_able, true) == 0) return peers;
   const size_t founders = std::clamp<size_t>(roster_->members().all().size(), 1, roster_->size());

@@ -8,13 +8,13 @@ namespace {
 using testing::ElementsAre;
 using testing::StartsWith;
 
-TEST(Diagnosis, ADebtDoesNotHideASequentialStretch) {
+TEST(Diagnosis, ARetreatDoesNotHideASequentialStretch) {
   wire::Tally tally;
   store::Stats& stats = *tally.mutable_stats();
   stats.set_run_seconds(1);
   stats.set_cpu_seconds(1);
   stats.set_sparks_created(100);
-  for (const char* name : {"threads", "nodes_with_code", "work_seconds", "in_debt_seconds"})
+  for (const char* name : {"threads", "nodes_with_code", "work_seconds", "at_home_seconds"})
     (*stats.mutable_more())[name] = 1;
   wire::Timeline& timeline = *tally.add_timelines();
   timeline.set_interval_ns(1'000'000'000);

@@ -12,17 +12,14 @@ namespace lazuli::graph {
 namespace {
 
 constexpr size_t kUnknownBytes = kLargePacketBytes;
-// A spark that waits here would follow its reader as a loan.
-constexpr size_t kUnstartedBytes = kMaxPacketBytes;
 
 }  // namespace
 
-PeerId Placement::place(Value spark, Value sibling, PeerId sender, size_t least_bytes) {
+PeerId Placement::place(Value spark, Value sibling, PeerId sender) {
   if (tables_.placeholders.size() == 0) return kNoPeer;
   const Entry own = tables_.directory.find(spark);
   is_borrowed_ = own != kNoEntry && tables_.directory.has(own, Flag::Shared);
   sender_ = sender;
-  is_reluctant_ = least_bytes > 0;
   code_ = tables_.code.of(spark.header()).number;
   is_link_ = false;
   shares_.clear();
@@ -38,8 +35,6 @@ PeerId Placement::place(Value spark, Value sibling, PeerId sender, size_t least_
       here_bytes += count(input, kUnknownBytes);
     }
   }
-  // A spark that holds its input directly may be the top of a walk, which would fetch a whole tree.
-  here_bytes += shares_.empty() ? least_bytes : std::min(least_bytes, kUnknownBytes / 4);
   here_bytes += weigh(policy::kHeadObjects);
   if (shares_.empty()) return kNoPeer;
   here_bytes += weigh(policy::kMostInputObjects);
@@ -71,7 +66,6 @@ size_t Placement::count(Value remote, size_t unknown_bytes) {
   // What has been asked for is on its way here.
   if (record != nullptr && !is_lent && (record->role != Placeholder::Role::Value || record->is_asked()))
     return 0;
-  if (is_reluctant_ && is_lent && record->role == Placeholder::Role::Spark) return 0;
   if (is_lent && record->code == code_) {
     if (links_.contains(record->address)) return 0;
     is_link_ = true;
@@ -113,8 +107,6 @@ size_t Placement::weigh(size_t objects) {
       if (value.is_evaluated()) {
         if (!value.is_immediate() && pending_.size() <= policy::kHeadObjects + policy::kMostInputObjects)
           pending_.push_back(value);
-      } else if (is_reluctant_ && value.header().is_thunk() && tables_.code.of(value.header()).is_sparked) {
-        bytes += kUnstartedBytes;
       } else if (value.kind() == Kind::Remote) {
         const Placeholder* record = tables_.placeholders.of(value);
         bytes += count(value,

@@ -29,8 +29,7 @@ class Placement {
 
   // Gives kNoPeer if the spark may as well run here. `sibling` is another spark of its list, or an immediate.
   // `sender` has just sent the spark here for its data, or is kNoPeer.
-  // Unless `least_bytes` is 0, neither an unfinished spark nor a smaller input draws it.
-  PeerId place(Value spark, Value sibling, PeerId sender, size_t least_bytes);
+  PeerId place(Value spark, Value sibling, PeerId sender);
   // Whether one of its inputs is being evaluated, here or by a borrower.
   bool would_wait(Value spark, Value sibling);
 
@@ -63,7 +62,6 @@ class Placement {
   Inputs inputs_{tables_.heap};
   // Of the spark in hand.
   bool is_borrowed_ = false;
-  bool is_reluctant_ = false;
   PeerId sender_ = kNoPeer;
   uint32_t code_ = 0;     // Its number.
   bool is_link_ = false;  // It reads an unfinished spark of its own code.

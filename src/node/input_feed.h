@@ -1,0 +1,30 @@
+// Reads the chunks of input and of stored data that one worker asks for. One thread.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "node/context.h"
+
+namespace lazuli::node {
+
+class InputFeed {
+ public:
+  InputFeed(const Context& context, const wire::Spec& spec) : context_(context), spec_(spec) {}
+
+  // For Notice.wants_input. Throws Error if the worker has asked for too many.
+  void fetch(uint64_t index);
+  [[nodiscard]] bool has_orders() const { return !orders_->empty(); }
+  // Those that give the worker what has come.
+  std::vector<wire::Order> take_orders();
+
+ private:
+  const Context& context_;
+  const wire::Spec& spec_;
+  // The store may answer after the job has ended.
+  std::shared_ptr<std::vector<wire::Order>> orders_ = std::make_shared<std::vector<wire::Order>>();
+  size_t awaited_ = 0;
+};
+
+}  // namespace lazuli::node

@@ -1,0 +1,129 @@
+#include "node/race.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "store/encoding.h"
+
+namespace lazuli::node {
+
+using store::counter;
+
+Race::Race(const Context& context, RunId run, const store::RootOrder& order, const wire::Spec& spec,
+           JobTree& tree)
+    : context_(context),
+      run_(run),
+      spec_(spec),
+      tree_(tree),
+      odd_nodes_(order.odd_nodes().begin(), order.odd_nodes().end()) {}
+
+// A run without sparks spreads only for the other nodes' memory.
+void Race::begin(Time now) {
+  if (!spec_.is_frugal()) referee_.emplace(/*is_from_main=*/!spec_.has_restore());
+  spread_at_ = now;
+}
+
+Duration Race::interval(Time now) const {
+  return referee_ ? referee_->interval(now - spread_at_, tree_.roster().size()) : Duration::max();
+}
+
+policy::Referee::Reading Race::read(const wire::Tally& own, const wire::Tally& all, Time now) const {
+  const store::Stats& stats = all.stats();
+  const sched::Roster& roster = tree_.roster();
+  const auto threads = static_cast<double>(context_.settings.evaluators);
+  const uint64_t own_limit_bytes = spec_.limits().memory_bytes();
+  const auto limit_bytes = static_cast<double>(std::min<uint64_t>(
+      context_.settings.memory_limit_bytes, own_limit_bytes == 0 ? UINT64_MAX : own_limit_bytes));
+  const net::LinkEstimate link =
+      context_.transport.estimate(roster.at(std::min<size_t>(roster.size() - 1, 1)));
+  const double round_trips = static_cast<double>(stats.fetch_round_trips()) + counter(stats, "steals");
+  const double repeated = counter(stats, "repeated_seconds");
+  return {.age = seconds(now - tree_.start()),
+          .work = (counter(stats, "work_seconds") + counter(stats, "waiting_for_turn_seconds")) / threads,
+          .moving = (counter(stats, "communicating_seconds") + repeated) / threads +
+                    round_trips * seconds(link.round_trip) +
+                    static_cast<double>(stats.graph_bytes_sent()) / link.bytes_per_second,
+          .longest_thunk = counter(stats, "max_task_seconds"),
+          .allocated_bytes = counter(stats, "allocated_bytes"),
+          .nodes = roster.present(),
+          .live_share = static_cast<double>(all.progress().live_bytes()) / limit_bytes,
+          .root_live_share = static_cast<double>(own.progress().live_bytes()) / limit_bytes,
+          .lacks_memory = counter(stats, "spilled_bytes") + counter(stats, "tasks_evicted") > 0 ||
+                          own.progress().crowded_bytes() > 0};
+}
+
+// The last to hear of the run has least of it, and differs from root to root.
+size_t Race::choose_host() const {
+  const sched::Roster& roster = tree_.roster();
+  for (size_t place = roster.size() - 1; place > 0; --place) {
+    const auto odd = std::ranges::find(odd_nodes_, roster.at(place).bytes(), &store::OddNode::peer);
+    if (roster.is_present(place) &&
+        (odd == odd_nodes_.end() || odd->memory_bytes() >= context_.settings.memory_limit_bytes))
+      return place;
+  }
+  return 0;
+}
+
+bool Race::on_counted(const wire::Tally& own, const wire::Tally& all, Time now) {
+  if (!referee_) return false;
+  const sched::Roster::Closure before = tree_.roster().closure();
+  size_t host = before.copy_place;
+  if (host != 0 && (!tree_.roster().is_present(host) || now > heard_at_ + JobTree::kOrphanLife))
+    referee_->on_copy_lost();
+  referee_->note(read(own, all, now));
+  if (referee_->wants_copy() && host == 0) {
+    host = choose_host();
+    heard_at_ = now;
+    host == 0 ? referee_->on_copy_lost() : void(pace_.emplace());
+  }
+  const sched::Roster::Closure closure{referee_->wants_copy() ? host : 0, referee_->is_home()};
+  if (closure == before) return false;
+  spdlog::debug("after {:.3f} s, job {} has {} copy, and {}", seconds(now - tree_.start()),
+                Hash::from_bytes(spec_.job()).hex(), closure.copy_place == 0 ? "no" : "a",
+                closure.is_home ? "keeps to its root" : "spreads");
+  tree_.close(closure, now);
+  return true;
+}
+
+bool Race::on_news(const net::Peer& from, const wire::CopyNews& news, Time now) {
+  if (!referee_ || !referee_->wants_copy() || from != tree_.roster().at(tree_.roster().closure().copy_place))
+    return false;
+  printed_bytes_ += news.output().size();
+  if (news.has_given_up() || news.printed_bytes() != printed_bytes_) {
+    referee_->on_copy_lost();
+    return false;
+  }
+  heard_at_ = now;
+  if (news.has_pace()) {
+    pace_ = news.pace();
+    referee_->note_copy(pace_->age_seconds(), pace_->allocated_bytes());
+  }
+  if (news.has_outcome()) log_of_copy_ = news.outcome().log();
+  return true;
+}
+
+void Race::take_output() {
+  const size_t host = tree_.roster().closure().copy_place;
+  if (host == 0 || printed_bytes_ == 0) return;
+  wire::Control control;
+  control.set_copy_taken_bytes(printed_bytes_);
+  send_in_run(context_.transport, tree_.roster().at(host), net::Channel::kJobs, run_,
+              control.SerializeAsString());
+}
+
+void Race::describe(store::Stats& stats) const {
+  auto& more = *stats.mutable_more();
+  more["at_home_seconds"] = referee_ ? referee_->seconds_at_home() : 0;
+  more["races"] = pace_ ? 1 : 0;
+  more["races_lost"] = has_copy_won() ? 1 : 0;
+  if (!pace_) return;
+  more["copy_seconds"] = pace_->age_seconds();
+  more["copy_processor_seconds"] = pace_->cpu_seconds();
+  // The job pays for one of the two.
+  if (pace_->cpu_seconds() > store::cpu_seconds_of_run(stats))
+    more["processor_seconds"] = pace_->cpu_seconds();
+  if (log_of_copy_) stats.set_log(*log_of_copy_);
+}
+
+}  // namespace lazuli::node

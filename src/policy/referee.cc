@@ -1,0 +1,143 @@
+#include "policy/referee.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "policy/whim.h"
+
+namespace lazuli::policy {
+namespace {
+
+// With two, the run would be left with its root.
+constexpr size_t kLeastRacingNodes = 3;
+// The same progress can take a spread run three times the work, so less than this is no plain gain.
+constexpr double kPlainWork = 3;
+constexpr double kPlainWorkPerNode = 0.6;
+// A copy begins at so much doubt, or at this part of the run's age if that is more.
+constexpr double kLeastDoubt = 0.04;
+constexpr double kDoubtPerAge = 1.0 / 16;
+// One task that has run for this part of the run's age is what the job has been waiting for.
+constexpr double kThunkPerAge = 1.0 / 3;
+// The copy ends once the run has so many times its speed, and so many seconds in hand.
+constexpr double kPlainGain = 2;
+constexpr double kPlainGainPerNode = 0.25;
+constexpr double kLeastLead = 1;
+// Before then its speed is mostly that of starting.
+constexpr double kLeastCopyAge = 0.1;
+constexpr size_t kMostMilestones = 1024;
+
+// These are parts of one node's memory.
+constexpr double kMostShareToCopy = 1.0 / 2;
+constexpr double kMostShareAtHome = 1.0 / 3;
+
+// A run may lose so much, and as much again for each level of the tree through which its counters come.
+constexpr double kPatience = 0.25;
+constexpr double kNodesPerLevel = 6;
+constexpr double kPatiencePerAge = 1.0 / 32;
+// What it has gained is set against later losses, up to this part of its age.
+constexpr double kCreditPerAge = 1.0 / 2;
+// The first rest lasts so many times the loss. Each further one doubles that, up to the run's age.
+constexpr double kRestPerLoss = 4;
+
+constexpr Duration kLeastInterval = 20ms;
+constexpr size_t kNodesPerLeastInterval = 16;
+constexpr int kIntervalParts = 3;
+
+}  // namespace
+
+void Referee::note(const Reading& run) {
+  if (is_home()) seconds_at_home_ += run.age - last_.age;
+  // The sums fall when a node is lost.
+  const bool is_whole = run.work >= last_.work && run.allocated_bytes >= last_.allocated_bytes;
+  if (is_whole) {
+    const double span = run.age - last_.age;
+    const double plain = std::min(kPlainWork, kPlainWorkPerNode * static_cast<double>(run.nodes));
+    doubt_ += std::min(span - (run.work - last_.work) / plain, run.moving - last_.moving);
+    loss_ = std::max(loss_ + loss_since_last(run), -kCreditPerAge * run.age);
+  }
+  while (milestones_.size() > 1 && milestones_[1].allocated_bytes < run.allocated_bytes)
+    milestones_.pop_front();
+  judge_copy(run);
+  judge_spreading(run);
+  last_ = run;
+}
+
+void Referee::note_copy(double age, double allocated_bytes) {
+  if (milestones_.size() == kMostMilestones) milestones_.erase(milestones_.begin() + kMostMilestones / 2);
+  milestones_.push_back({age, std::max(allocated_bytes, milestones_.back().allocated_bytes)});
+}
+
+void Referee::on_copy_lost() {
+  copy_ = Copy::kOver;
+  milestones_ = {Milestone{}};
+}
+
+std::optional<double> Referee::age_of_copy_at(double allocated_bytes) const {
+  const auto after = std::ranges::lower_bound(milestones_, allocated_bytes, {}, &Milestone::allocated_bytes);
+  if (after == milestones_.begin() || after == milestones_.end()) return std::nullopt;
+  const Milestone& before = after[-1];
+  return std::lerp(
+      before.age, after->age,
+      (allocated_bytes - before.allocated_bytes) / (after->allocated_bytes - before.allocated_bytes));
+}
+
+// Idleness that moving does not explain is the program's own, and one node would have it too.
+double Referee::loss_since_last(const Reading& run) const {
+  const std::optional<double> from = age_of_copy_at(last_.allocated_bytes);
+  const std::optional<double> to = age_of_copy_at(run.allocated_bytes);
+  const double alone = from && to ? *to - *from : run.work - last_.work;
+  return std::min(run.age - last_.age - alone, run.moving - last_.moving);
+}
+
+void Referee::judge_copy(const Reading& run) {
+  const std::optional<uint64_t> any = whim();
+  if (copy_ == Copy::kRacing) {
+    if (run.lacks_memory || (any ? *any % 8 == 1 : !kRace.is_forced() && is_far_ahead(run))) on_copy_lost();
+    return;
+  }
+  if (copy_ == Copy::kOver || run.nodes < kLeastRacingNodes || run.lacks_memory ||
+      run.live_share > kMostShareToCopy)
+    return;
+  const bool is_in_doubt =
+      doubt_ > std::max(kLeastDoubt, kDoubtPerAge * run.age) && run.longest_thunk < kThunkPerAge * run.age;
+  if (kRace.applies(any ? *any % 2 == 1 : is_in_doubt)) copy_ = Copy::kRacing;
+}
+
+bool Referee::is_far_ahead(const Reading& run) const {
+  const Milestone& copy = milestones_.back();
+  if (copy.age < kLeastCopyAge || copy.allocated_bytes == 0) return false;
+  const double plain = std::min(kPlainGain, 1 + kPlainGainPerNode * (static_cast<double>(run.nodes) - 2));
+  const double alone = copy.age * run.allocated_bytes / copy.allocated_bytes;
+  return alone > std::max(plain * run.age, run.age + kLeastLead);
+}
+
+void Referee::judge_spreading(const Reading& run) {
+  const bool has_room = !run.lacks_memory && run.root_live_share < kMostShareAtHome;
+  const std::optional<uint64_t> any = whim();
+  if (is_home()) {
+    const double rest =
+        std::max(kRestPerLoss * loss_,
+                 std::min(std::ldexp(2 * kPatience * kRestPerLoss, retreats_ - 1), *home_since_));
+    if (has_room && (any ? *any % 2 == 1 : !kRetreat.is_forced() && run.age < *home_since_ + rest)) return;
+    home_since_.reset();
+    loss_ = 0;
+    return;
+  }
+  const double levels = std::round(std::log(static_cast<double>(run.nodes)) / std::log(kNodesPerLevel));
+  const double patience = std::max(kPatience * (1 + levels), kPatiencePerAge * run.age);
+  if (loss_ < -patience) retreats_ = 0;
+  // The run's own data has copies on many nodes.
+  const bool would_fit = has_room && (wants_copy() || run.live_share < kMostShareAtHome);
+  if (run.nodes == 1 || !would_fit || !kRetreat.applies(any ? *any % 2 == 1 : loss_ > patience)) return;
+  home_since_ = run.age;
+  ++retreats_;
+}
+
+Duration Referee::interval(Duration since_spread, size_t nodes) const {
+  if (copy_ != Copy::kNotBegun || nodes < kLeastRacingNodes || doubt_ < -last_.age / 2)
+    return Duration::max();
+  const auto least = kLeastInterval * static_cast<int64_t>(1 + nodes / kNodesPerLeastInterval);
+  return std::max(least, since_spread / kIntervalParts);
+}
+
+}  // namespace lazuli::policy

@@ -1,0 +1,94 @@
+// Judges, from a run's counters, whether spreading pays. docs/scheduling.md has the rules, and
+// journal/race.md their reasons. See Note [Policies]. Not thread-safe.
+//
+// Note [The race]
+// A run that spreads can be slower than one node would be, and nothing in it shows by how much. So unless it
+// plainly gains, a *copy* of the job, which lends nothing, runs on one of its nodes. Either may end the job.
+//
+//                   the gain is in doubt             the run is far ahead, or memory or the copy fails
+//     not begun -------------------------> racing ------------------------------------------------------>
+//     over
+//
+// The two evaluate the same program, so they have got equally far when they have allocated equally much. The
+// copy thus tells what the run's progress is worth. Otherwise the run's work stands in, which flatters it.
+//
+// A run that has lost time *retreats*: only its root takes work, and the other nodes are free. It goes on
+// there, with its snapshots, and tries again ever more seldom, since a search may grow until it does gain.
+//
+//                   it has lost more than it may
+//     spread ------------------------------------------> home
+//            <------------------------------------------
+//              its rest is over, or the root is filling up
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <optional>
+
+#include "base/switch.h"
+#include "base/time.h"
+
+namespace lazuli::policy {
+
+inline Hint kRace{"race"};
+inline Hint kRetreat{"retreat"};
+
+class Referee {
+ public:
+  // Of all the run's nodes, since it began. Times are in seconds, and those of threads are divided by the
+  // root's threads.
+  struct Reading {
+    double age = 0;
+    double work = 0;           // That one node would also have had to do.
+    double moving = 0;         // The most that moving sparks and data can have delayed it.
+    double longest_thunk = 0;  // For which one task has run without making a spark.
+    double allocated_bytes = 0;
+    size_t nodes = 1;
+    // These two are parts of one node's memory.
+    double live_share = 0;
+    double root_live_share = 0;
+    bool lacks_memory = false;  // On any node.
+  };
+
+  // A copy starts from `main`, so it could not catch up with a run that has not.
+  explicit Referee(bool is_from_main) : copy_(is_from_main ? Copy::kNotBegun : Copy::kOver) {}
+
+  void note(const Reading& run);
+  // `age` is the copy's own.
+  void note_copy(double age, double allocated_bytes);
+  void on_copy_lost();
+
+  [[nodiscard]] bool wants_copy() const { return copy_ == Copy::kRacing; }
+  [[nodiscard]] bool is_home() const { return home_since_.has_value(); }
+  [[nodiscard]] double seconds_at_home() const { return seconds_at_home_; }
+  // How soon it wants the next reading, so long after the run has spread. A copy that starts late is of less
+  // use.
+  [[nodiscard]] Duration interval(Duration since_spread, size_t nodes) const;
+
+ private:
+  enum class Copy : uint8_t { kNotBegun, kRacing, kOver };
+
+  struct Milestone {
+    double age = 0;
+    double allocated_bytes = 0;
+  };
+
+  // Nothing unless the copy has got that far.
+  [[nodiscard]] std::optional<double> age_of_copy_at(double allocated_bytes) const;
+  [[nodiscard]] double loss_since_last(const Reading& run) const;
+  void judge_copy(const Reading& run);
+  [[nodiscard]] bool is_far_ahead(const Reading& run) const;
+  void judge_spreading(const Reading& run);
+
+  Reading last_;
+  Copy copy_;
+  double doubt_ = 0;                               // How far it has fallen short of a plain gain, in seconds.
+  std::deque<Milestone> milestones_{Milestone{}};  // Of the copy, from the last that the run has passed.
+  double loss_ = 0;                                // Since it last spread. A gain is negative.
+  std::optional<double> home_since_;
+  int retreats_ = 0;  // Since it last gained.
+  double seconds_at_home_ = 0;
+};
+
+}  // namespace lazuli::policy
