@@ -144,6 +144,7 @@ void Copy::on_counted(wire::Notice::Counted& counted, Time now) {
   wire::CopyNews news;
   news.mutable_pace()->set_age_seconds(seconds(now - start_));
   news.mutable_pace()->set_allocated_bytes(store::counter(tally.stats(), "allocated_bytes"));
+  news.mutable_pace()->set_work_seconds(store::counter(tally.stats(), "work_seconds"));
   news.mutable_pace()->set_cpu_seconds(store::cpu_seconds_of_run(tally.stats()));
   if (!counted.is_last()) return tell_root(std::move(news));
   if (!outcome_) throw Error("it stopped without a reason");

@@ -31,26 +31,26 @@ Duration Race::interval(Time now) const {
 policy::Referee::Reading Race::read(const wire::Tally& own, const wire::Tally& all, Time now) const {
   const store::Stats& stats = all.stats();
   const sched::Roster& roster = tree_.roster();
-  const auto threads = static_cast<double>(context_.settings.evaluators);
   const uint64_t own_limit_bytes = spec_.limits().memory_bytes();
   const auto limit_bytes = static_cast<double>(std::min<uint64_t>(
       context_.settings.memory_limit_bytes, own_limit_bytes == 0 ? UINT64_MAX : own_limit_bytes));
   const net::LinkEstimate link =
       context_.transport.estimate(roster.at(std::min<size_t>(roster.size() - 1, 1)));
   const double round_trips = static_cast<double>(stats.fetch_round_trips()) + counter(stats, "steals");
-  const double repeated = counter(stats, "repeated_seconds");
-  return {.age = seconds(now - tree_.start()),
-          .work = (counter(stats, "work_seconds") + counter(stats, "waiting_for_turn_seconds")) / threads,
-          .moving = (counter(stats, "communicating_seconds") + repeated) / threads +
-                    round_trips * seconds(link.round_trip) +
-                    static_cast<double>(stats.graph_bytes_sent()) / link.bytes_per_second,
-          .longest_thunk = counter(stats, "max_task_seconds"),
-          .allocated_bytes = counter(stats, "allocated_bytes"),
-          .nodes = roster.present(),
-          .live_share = static_cast<double>(all.progress().live_bytes()) / limit_bytes,
-          .root_live_share = static_cast<double>(own.progress().live_bytes()) / limit_bytes,
-          .lacks_memory = counter(stats, "spilled_bytes") + counter(stats, "tasks_evicted") > 0 ||
-                          own.progress().crowded_bytes() > 0};
+  policy::Referee::Reading run;
+  run.age = seconds(now - tree_.start());
+  run.work = (counter(stats, "work_seconds") + counter(stats, "waiting_for_turn_seconds")) / threads();
+  run.allocated_bytes = counter(stats, "allocated_bytes");
+  run.moving = (counter(stats, "communicating_seconds") + counter(stats, "repeated_seconds")) / threads() +
+               round_trips * seconds(link.round_trip) +
+               static_cast<double>(stats.graph_bytes_sent()) / link.bytes_per_second;
+  run.longest_thunk = counter(stats, "max_task_seconds");
+  run.nodes = roster.present();
+  run.live_share = static_cast<double>(all.progress().live_bytes()) / limit_bytes;
+  run.root_live_share = static_cast<double>(own.progress().live_bytes()) / limit_bytes;
+  run.lacks_memory = counter(stats, "spilled_bytes") + counter(stats, "tasks_evicted") > 0 ||
+                     own.progress().crowded_bytes() > 0;
+  return run;
 }
 
 // The last to hear of the run has least of it, and differs from root to root.
@@ -97,7 +97,7 @@ bool Race::on_news(const net::Peer& from, const wire::CopyNews& news, Time now) 
   heard_at_ = now;
   if (news.has_pace()) {
     pace_ = news.pace();
-    referee_->note_copy(pace_->age_seconds(), pace_->allocated_bytes());
+    referee_->note_copy({pace_->age_seconds(), pace_->work_seconds() / threads(), pace_->allocated_bytes()});
   }
   if (news.has_outcome()) log_of_copy_ = news.outcome().log();
   return true;

@@ -36,6 +36,7 @@ class Race {
 
  private:
   [[nodiscard]] policy::Referee::Reading read(const wire::Tally& own, const wire::Tally& all, Time now) const;
+  [[nodiscard]] double threads() const { return static_cast<double>(context_.settings.evaluators); }
   // 0 if there is none.
   [[nodiscard]] size_t choose_host() const;
 

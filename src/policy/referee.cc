@@ -60,21 +60,24 @@ void Referee::note(const Reading& run) {
     const double plain = std::min(kPlainWork, kPlainWorkPerNode * static_cast<double>(run.nodes));
     doubt_ += std::min(span - (run.work - last_.work) / plain, run.moving - last_.moving);
     if (!kRace && is_home() && run.moving - last_.moving < kQuietMoving * span) {
-      at_home_ = {kHomeMemory * at_home_.age + span,
+      at_home_ = {kHomeMemory * at_home_.age + span, 0,
                   kHomeMemory * at_home_.allocated_bytes + run.allocated_bytes - last_.allocated_bytes};
     }
     loss_ = std::max(loss_ + loss_since_last(run), -kCreditPerAge * run.age);
   }
-  while (milestones_.size() > 1 && milestones_[1].allocated_bytes < run.allocated_bytes)
+  while (milestones_.size() > 1 && milestones_[1].allocated_bytes < run.allocated_bytes &&
+         milestones_[1].work < run.work)
     milestones_.pop_front();
   judge_copy(run);
   judge_spreading(run);
   last_ = run;
 }
 
-void Referee::note_copy(double age, double allocated_bytes) {
+void Referee::note_copy(Milestone copy) {
   if (milestones_.size() == kMostMilestones) milestones_.erase(milestones_.begin() + kMostMilestones / 2);
-  milestones_.push_back({age, std::max(allocated_bytes, milestones_.back().allocated_bytes)});
+  copy.work = std::max(copy.work, milestones_.back().work);
+  copy.allocated_bytes = std::max(copy.allocated_bytes, milestones_.back().allocated_bytes);
+  milestones_.push_back(copy);
 }
 
 void Referee::on_copy_lost() {
@@ -82,19 +85,23 @@ void Referee::on_copy_lost() {
   milestones_ = {Milestone{}};
 }
 
-std::optional<double> Referee::age_of_copy_at(double allocated_bytes) const {
-  const auto after = std::ranges::lower_bound(milestones_, allocated_bytes, {}, &Milestone::allocated_bytes);
-  if (after == milestones_.begin() || after == milestones_.end()) return std::nullopt;
-  const Milestone& before = after[-1];
-  return std::lerp(
-      before.age, after->age,
-      (allocated_bytes - before.allocated_bytes) / (after->allocated_bytes - before.allocated_bytes));
+std::optional<double> Referee::age_of_copy_at(const Milestone& run) const {
+  std::optional<double> least;
+  for (const auto measure : {&Milestone::work, &Milestone::allocated_bytes}) {
+    const auto after = std::ranges::lower_bound(milestones_, run.*measure, {}, measure);
+    if (after == milestones_.begin() || after == milestones_.end()) continue;
+    const Milestone& before = after[-1];
+    const double age = std::lerp(before.age, after->age,
+                                 (run.*measure - before.*measure) / ((*after).*measure - before.*measure));
+    least = std::min(least.value_or(age), age);
+  }
+  return least;
 }
 
 // Idleness that moving does not explain is the program's own, and one node would have it too.
 double Referee::loss_since_last(const Reading& run) const {
-  const std::optional<double> from = age_of_copy_at(last_.allocated_bytes);
-  const std::optional<double> to = age_of_copy_at(run.allocated_bytes);
+  const std::optional<double> from = age_of_copy_at(last_);
+  const std::optional<double> to = age_of_copy_at(run);
   double alone = from && to ? *to - *from : run.work - last_.work;
   if (at_home_.allocated_bytes > 0)
     alone = (run.allocated_bytes - last_.allocated_bytes) * at_home_.age / at_home_.allocated_bytes;
@@ -117,9 +124,10 @@ void Referee::judge_copy(const Reading& run) {
 
 bool Referee::is_far_ahead(const Reading& run) const {
   const Milestone& copy = milestones_.back();
-  if (copy.age < kLeastCopyAge || copy.allocated_bytes == 0) return false;
+  if (copy.age < kLeastCopyAge || copy.work == 0) return false;
   const double plain = std::min(kPlainGain, 1 + kPlainGainPerNode * (static_cast<double>(run.nodes) - 2));
-  const double alone = copy.age * run.allocated_bytes / copy.allocated_bytes;
+  const double alone =
+      copy.age * std::min(run.work / copy.work, (run.allocated_bytes + 1) / (copy.allocated_bytes + 1));
   return alone > std::max(plain * run.age, run.age + kLeastLead);
 }
 

@@ -5,12 +5,13 @@
 // A run that spreads can be slower than one node would be, and nothing in it shows by how much. So unless it
 // plainly gains, a *copy* of the job, which lends nothing, runs on one of its nodes. Either may end the job.
 //
-//                   the gain is in doubt             the run is far ahead, or memory or the copy fails
-//     not begun -------------------------> racing ------------------------------------------------------>
-//     over
+//                 the gain is in doubt            the run is far ahead, memory is short,
+//     not begun -----------------------> racing -----------------------------------------> over
+//                                                 or the copy is lost
 //
-// The two evaluate the same program, so they have got equally far when they have allocated equally much. The
-// copy thus tells what the run's progress is worth. Otherwise the run's work stands in, which flatters it.
+// The two evaluate the same program, so they have got equally far when they have allocated equally much, or
+// worked equally long. The copy thus tells what the run's progress is worth. Otherwise the run's work stands
+// in, which flatters it.
 //
 // A run that has lost time *retreats*: only its root takes work, and the other nodes are free. It goes on
 // there, with its snapshots, and tries again ever more seldom, since a search may grow until it does gain.
@@ -36,14 +37,18 @@ inline Hint kRetreat{"retreat"};
 
 class Referee {
  public:
+  // Since a run or its copy began. Each of the last two can only overstate how far a spread run has got.
+  struct Milestone {
+    double age = 0;
+    double work = 0;  // That one node would also have had to do.
+    double allocated_bytes = 0;
+  };
+
   // Of all the run's nodes, since it began. Times are in seconds, and those of threads are divided by the
   // root's threads.
-  struct Reading {
-    double age = 0;
-    double work = 0;           // That one node would also have had to do.
+  struct Reading : Milestone {
     double moving = 0;         // The most that moving sparks and data can have delayed it.
     double longest_thunk = 0;  // For which one task has run without making a spark.
-    double allocated_bytes = 0;
     size_t nodes = 1;
     // These two are parts of one node's memory.
     double live_share = 0;
@@ -55,8 +60,7 @@ class Referee {
   explicit Referee(bool is_from_main) : copy_(is_from_main ? Copy::kNotBegun : Copy::kOver) {}
 
   void note(const Reading& run);
-  // `age` is the copy's own.
-  void note_copy(double age, double allocated_bytes);
+  void note_copy(Milestone copy);
   void on_copy_lost();
 
   [[nodiscard]] bool wants_copy() const { return copy_ == Copy::kRacing; }
@@ -69,13 +73,8 @@ class Referee {
  private:
   enum class Copy : uint8_t { kNotBegun, kRacing, kOver };
 
-  struct Milestone {
-    double age = 0;
-    double allocated_bytes = 0;
-  };
-
   // Nothing unless the copy has got that far.
-  [[nodiscard]] std::optional<double> age_of_copy_at(double allocated_bytes) const;
+  [[nodiscard]] std::optional<double> age_of_copy_at(const Milestone& run) const;
   [[nodiscard]] double loss_since_last(const Reading& run) const;
   void judge_copy(const Reading& run);
   [[nodiscard]] bool is_far_ahead(const Reading& run) const;

@@ -56,6 +56,9 @@ simulation_test(simulation_policies_random --first 2000 --seeds 200 --policies r
 simulation_test(simulation_each_hint --first 4000 --seeds 400 --hints each)
 simulation_test(simulation_random_hints --first 5000 --seeds 200 --hints random)
 simulation_test(simulation_random_hints_tables --seeds 100 --hints random --shapes tables)
+simulation_test(simulation_races SWITCHES +race --first 6000 --seeds 200)
+simulation_test(simulation_races_and_rollbacks SWITCHES +race,+retreat --seeds 100 --faults rollbacks-and-any)
+simulation_test(simulation_retreats_of_tables SWITCHES +race,+retreat --seeds 100 --shapes tables)
 lazuli_test(simulation_repeats COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/seeds_repeat.sh $<TARGET_FILE:simulate>)
 
 # scripted_tests(SUBJECT [SOURCES FILE...] [OPTION...]) builds SUBJECT_test.cc and those files, and runs their tests with
@@ -75,6 +78,7 @@ scripted_tests(lone_node LABELS quick targets)
 scripted_tests(memo SOURCES numbers_test.cc overruns_test.cc PARTS 2 LABELS quick targets)
 scripted_tests(memory SOURCES shared_graph_test.cc unequal_nodes_test.cc PARTS 4 COST 60 LABELS targets)
 scripted_tests(progress SOURCES closure_test.cc progress_seeds_test.cc PARTS 3)
+scripted_tests(race PARTS 2)
 scripted_tests(rollback SOURCES epochs_test.cc PARTS 4 COST 60 LABELS targets)
 scripted_tests(scheduling PARTS 3 LABELS quick targets)
 scripted_tests(search LABELS quick targets)
