@@ -24,6 +24,8 @@ constexpr double kPlainGainPerNode = 0.25;
 constexpr double kLeastLead = 1;
 // Before then its speed is mostly that of starting.
 constexpr double kLeastCopyAge = 0.1;
+// Its pace is that of the last third of its life, or up to half.
+constexpr double kPaceStep = 1.5;
 constexpr size_t kMostMilestones = 1024;
 
 // These are parts of one node's memory.
@@ -78,6 +80,7 @@ void Referee::note_copy(Milestone copy) {
   copy.work = std::max(copy.work, milestones_.back().work);
   copy.allocated_bytes = std::max(copy.allocated_bytes, milestones_.back().allocated_bytes);
   milestones_.push_back(copy);
+  if (copy.age > kPaceStep * earlier_[1].age) earlier_ = {earlier_[1], copy};
 }
 
 void Referee::on_copy_lost() {
@@ -124,10 +127,13 @@ void Referee::judge_copy(const Reading& run) {
 
 bool Referee::is_far_ahead(const Reading& run) const {
   const Milestone& copy = milestones_.back();
-  if (copy.age < kLeastCopyAge || copy.work == 0) return false;
+  const Milestone& earlier = earlier_[0];
+  if (copy.age < kLeastCopyAge || copy.work <= earlier.work) return false;
   const double plain = std::min(kPlainGain, 1 + kPlainGainPerNode * (static_cast<double>(run.nodes) - 2));
-  const double alone =
-      copy.age * std::min(run.work / copy.work, (run.allocated_bytes + 1) / (copy.allocated_bytes + 1));
+  const double lead = std::min(
+      (run.work - copy.work) / (copy.work - earlier.work),
+      (run.allocated_bytes - copy.allocated_bytes) / (copy.allocated_bytes - earlier.allocated_bytes + 1));
+  const double alone = copy.age + lead * (copy.age - earlier.age);
   return alone > std::max(plain * run.age, run.age + kLeastLead);
 }
 

@@ -22,6 +22,7 @@
 //              its rest is over, or the root is filling up
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -84,6 +85,7 @@ class Referee {
   Copy copy_;
   double doubt_ = 0;                               // How far it has fallen short of a plain gain, in seconds.
   std::deque<Milestone> milestones_{Milestone{}};  // Of the copy, from the last that the run has passed.
+  std::array<Milestone, 2> earlier_;               // The copy's present pace is measured from the first.
   double loss_ = 0;                                // Since it last spread. A gain is negative.
   std::optional<double> home_since_;
   int retreats_ = 0;  // Since it last gained.

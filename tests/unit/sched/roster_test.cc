@@ -67,6 +67,22 @@ TEST(Roster, PlacesOutliveChangesAndEncoding) {
   EXPECT_THROW(Roster::decode(roster.encode().substr(0, 20), roster.members()), Error);
 }
 
+TEST(Roster, ClosedNodesStayPresentAndTheRootAlwaysTakesWork) {
+  const std::vector<net::Peer> all = members(4);
+  Roster roster(all[1], Members(all));
+  roster.close({.copy_place = 3});
+  const Roster racing = Roster::decode(roster.encode(), roster.members());
+  EXPECT_EQ(racing.version(), 2);
+  EXPECT_TRUE(racing.takes_work(2) && !racing.takes_work(3) && racing.is_present(3));
+
+  roster.close({.is_home = true});
+  const Roster home = Roster::decode(roster.encode(), roster.members());
+  EXPECT_TRUE(home.takes_work(0) && !home.takes_work(1) && !home.takes_work(3));
+
+  roster.close({.copy_place = 4});
+  EXPECT_THROW(Roster::decode(roster.encode(), roster.members()), Error);
+}
+
 TEST(Roster, TheTreeHoldsEveryNodeOnceBelowAnEarlierOne) {
   const std::vector<net::Peer> all = members(120);
   for (ptrdiff_t founders = 0; founders <= 100; ++founders) {
