@@ -493,6 +493,8 @@ void GlobalHeap::accept_deposits(size_t ceiling_bytes) { parts_->deposits.set_ce
 
 void GlobalHeap::begin_census() { parts_->census.begin(); }
 
+void GlobalHeap::cut_census_short() { parts_->census.cut_short(); }
+
 bool GlobalHeap::is_census_due() const { return parts_->census.is_due(); }
 
 bool GlobalHeap::is_in_census() const { return parts_->census.is_open(); }

@@ -111,6 +111,7 @@ class GlobalHeap {
   void yield_old_recipes();
   // Looks for garbage cycles now. That also happens by itself. See Note [Census].
   void begin_census();
+  void cut_census_short();
   [[nodiscard]] bool is_census_due() const;
   [[nodiscard]] bool is_in_census() const;
   // Makes a major collection, and then bales, if `plan` gives a plan. That may not change the heap. During a

@@ -50,6 +50,10 @@ class Census final : public Component {
 
   // Does nothing if this node is in a census already.
   void begin();
+  // Ends the one that this node is in, if any, on every node. Nothing is dropped.
+  void cut_short() {
+    if (open_) end(Verdict::CutShort);
+  }
   [[nodiscard]] bool is_due() const { return due_at() <= tables_.host.now(); }
   [[nodiscard]] bool is_open() const { return open_.has_value(); }
 

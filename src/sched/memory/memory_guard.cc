@@ -112,6 +112,13 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
   surge_bytes_ = std::max(spark_bytes_ - std::min(spark_bytes_, before_bytes), surge_bytes_ / 2);
   global_heap_.accept_deposits(
       std::max(limit_bytes / 8 * 5, static_cast<size_t>(crowded_share_ * static_cast<double>(limit_bytes))));
+  // No task runs during a census, but other nodes' fetches still bring deposits back, and nothing can be
+  // baled.
+  if (awaits_census_ && is_overflowing_ && used_bytes() <= limit_bytes &&
+      heap.old_bytes() + held_bytes_ > limit_bytes / 16 * 15 && has_outgrown(limit_bytes)) {
+    global_heap_.cut_census_short();
+    awaits_census_ = false;
+  }
   if (is_held_ || spiller_.is_busy(now) || (awaits_census_ && global_heap_.is_in_census())) return;
   if (is_overflowing_ && !is_waiting() && (has_outgrown(limit_bytes) || used_bytes() > limit_bytes / 8 * 7)) {
     // What has come from other nodes leaves its bytes as garbage.
