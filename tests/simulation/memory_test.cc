@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "memo/write_once_table.h"
-#include "simulation/targets.h"
 #include "simulation/trial.h"
 #include "store/encoding.h"
 
@@ -88,7 +87,7 @@ TEST(Streams, OneThatWasLentIsFreedAsItIsRead) {
       Program::compile(std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Begun.hs", {"500000"});
   Lab lab(program, 3, 256 * kMiB);
   EXPECT_EQ(lab.final_answer(), program.evaluate());
-  aim_below("live bytes", lab.counter("max_node_live_bytes"), 4 * kMiB);
+  EXPECT_LT(lab.counter("max_node_live_bytes"), 4 * kMiB);
 }
 
 // The tree is 8 MiB.
@@ -131,7 +130,7 @@ TEST(Deposits, LongUnboxedArraysThatComeBackAreNotDepositedAgain) {
       Program::compile(std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Shelf.hs", {"52", "12"});
   Lab lab(program, 8, 8 * kMiB);
   EXPECT_EQ(lab.final_answer(), program.evaluate());
-  aim_below("bytes deposited", lab.counter("deposited_bytes"), 20 * kMiB);
+  EXPECT_LT(lab.counter("deposited_bytes"), 20 * kMiB);
 }
 
 // core-33. The list is one and a half times the limit.
@@ -167,7 +166,7 @@ TEST(Deposits, ATaskThatRevisitsItsDataFetchesLittleMoreThanItReads) {
       std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Revisit.hs", {"3000", "2000"});
   Lab lab(program, 3, 16 * kMiB);
   EXPECT_EQ(lab.final_answer(), program.evaluate());
-  aim_below("bytes sent", lab.stats().graph_bytes_sent(), 32 * kMiB);
+  EXPECT_LT(lab.stats().graph_bytes_sent(), 32 * kMiB);
 }
 
 // graph-2. The rows are twice the limit. Those within mutable state may move, but not the state itself.
