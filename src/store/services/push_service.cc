@@ -184,6 +184,27 @@ bool PushService::is_overtaken(const ModuleService::Lock& follows) {
   });
 }
 
+// A plain folder has no name, so a file that two live pushes have could be meant for either. The newest would
+// get it, and the other's importers would keep the old text.
+void PushService::require_one_package(const ModuleRecord& file) {
+  ModuleRecords& records = modules_.records();
+  const std::string& name = file.version().module();
+  std::set<std::string> seen(file.package_modules().begin(), file.package_modules().end());
+  for (const Record& summary : records.versions_of(name)) {
+    const ModuleRecord earlier = records.load(summary);
+    if (!earlier.cabal().name().empty()) continue;
+    for (const std::string& sibling : earlier.package_modules()) {
+      if (seen.contains(sibling)) continue;
+      const std::optional<ModuleRecord> newest = records.newest(sibling);
+      if (!newest || newest->package() != earlier.package()) continue;
+      seen.insert(sibling);
+      if (std::ranges::count(newest->source().imports(), name) > 0)
+        reject("{} has a module {} of its own, so this file could be of two packages: push its folder",
+               sibling, name);
+    }
+  }
+}
+
 Task<Reply> PushService::reserve(const std::vector<ModuleRecord>& modules,
                                  const ModuleService::Lock& follows) {
   co_await modules_.catch_up();
@@ -194,6 +215,7 @@ Task<Reply> PushService::reserve(const std::vector<ModuleRecord>& modules,
   for (const ModuleRecord& module : modules) {
     const std::string& name = module.version().module();
     const ModuleRecord newest = modules_.records().newest(name).value_or(ModuleRecord());
+    if (!follows.empty() && newest.version().hash() != module.version().hash()) require_one_package(module);
     lowest.push_back(std::max(newest.version().version(), floor) + 1);
     // Pushing the newest version again makes no new one, unless an earlier push may yet land above it.
     if (content_of(newest) == content_of(module) &&

@@ -278,6 +278,15 @@ TEST_F(NamedPackages, AFileOfACabalPackageDoesNotTakeBackAModuleThatHasMovedAway
   EXPECT_EQ(versions_for({"Moved"}), "Moved=2");
 }
 
+TEST_F(NamedPackages, AFileThatTwoPlainFoldersHaveIsNotGuessedToBeOfTheLater) {
+  plant_push({"A", "Util"}, 1);
+  plant_push({"B", "Util"}, 2);
+  EXPECT_THAT(exit_of([&] {
+                world.run(world.admin(), push_one(*world.admin().session, source_of("Util", "3"), ""));
+              }),
+              HasSubstr("push its folder"));
+}
+
 TEST_F(NamedPackages, AnOldFileReachesItsSiblingsThoughOneHasMovedAway) {
   plant_push({"Price", "Util", "Rate"}, 1);
   plant_push({"Util", "Other"}, 2);
