@@ -76,7 +76,12 @@ TEST_P(ChurnTest, FourNodesThatGoInTurnCostLittle) {
   fmt::print("{}: {:.1f} s, {:.2f} times that with deaths, {:.2f} with notices\n", name, clean, deaths,
              notices);
   EXPECT_LT(deaths, most_with_deaths);
-  EXPECT_LT(notices, most_with_notices);
+  EXPECT_LT(notices, most_with_deaths);
+  if (name == std::string_view("Table")) {
+    KNOWN_BUG(EXPECT_LT(notices, most_with_notices), "notices");
+  } else {
+    EXPECT_LT(notices, most_with_notices);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -85,7 +90,7 @@ INSTANTIATE_TEST_SUITE_P(
         Case{"NestedSparks", "bench/workloads/sat/Main.hs", {"90", "383", "2", "12"}, 20ms, 1.15, 1.05},
         Case{"Minimise", "bench/workloads/tsp/Main.hs", {"11", "1"}, 20ms, 1.15, 1.05},
         Case{"Rounds", "bench/workloads/share/Main.hs", {"rounds", "1", "8", "30"}, 10ms, 1.5, 1.25},
-        Case{"Table", "bench/tables/regroup/Main.hs", {"even", "20000", "24"}, 10ms, 1.5, 1.5},
+        Case{"Table", "bench/tables/regroup/Main.hs", {"even", "20000", "24"}, 10ms, 1.5, 1.25},
         Case{"MemoTable", "bench/memo/ones/Main.hs", {"1000", "24", "12"}, 10ms, 1.5, 1.25},
         Case{"LazyHeap", "bench/workloads/bigheap/Main.hs", {"10000", "6", "1", "5"}, 10ms, 1.5, 1.25}),
     [](const auto& info) { return info.param.name; });
@@ -141,8 +146,7 @@ TEST(Deaths, ABrokenLinkIsNone) {
   EXPECT_THAT(trial.stats().log(), testing::Not(HasSubstr("because a node was lost")));
 }
 
-// Snapshots leave out mail, so the round is repeated. That is why a table is allowed as much for notices as
-// for deaths above, and not 1.25.
+// Snapshots leave out mail, so the round is repeated.
 TEST(Notices, InTheMiddleOfATablesRoundCostLessThanThatRound) {
   const Program program = program_at("bench/tables/regroup/Main.hs", {"even", "20000", "5"});
   const double clean = seconds_with(program, 10ms, Way::kNotice, {}, 0);
