@@ -41,8 +41,9 @@ void drain(Cluster& cluster, const std::vector<size_t>& nodes) {
 enum class Way : uint8_t { kDeath, kNotice };
 
 // Each node that goes has a successor at once.
-double seconds_with(const Program& program, Duration slice, Way way, Duration gap, int count) {
-  Trial trial(program, 4, slice);
+double seconds_with(const Program& program, Duration slice, Way way, Duration gap, int count,
+                    uint64_t seed = 1) {
+  Trial trial(program, 4, slice, {}, seed);
   for (int turn = 0; turn < count; ++turn) {
     EXPECT_FALSE(trial.run_until_answered(trial.network().now() + gap));
     const size_t victim = other_node(trial);
@@ -62,17 +63,23 @@ struct Case {
   Duration slice;
   double most_with_deaths;  // Times the clean run.
   double most_with_notices;
+  uint64_t seeds = 1;  // A tree ends with few sparks, so even its clean runs differ by 6%.
 };
 
 class ChurnTest : public testing::TestWithParam<Case> {};
 
 TEST_P(ChurnTest, FourNodesThatGoInTurnCostLittle) {
-  const auto& [name, path, arguments, slice, most_with_deaths, most_with_notices] = GetParam();
+  const auto& [name, path, arguments, slice, most_with_deaths, most_with_notices, seeds] = GetParam();
   const Program program = program_at(path, arguments);
-  const double clean = seconds_with(program, slice, Way::kDeath, {}, 0);
+  const auto mean_seconds = [&](Way way, Duration gap, int count) {
+    double sum = 0;
+    for (uint64_t seed = 1; seed <= seeds; ++seed) sum += seconds_with(program, slice, way, gap, count, seed);
+    return sum / static_cast<double>(seeds);
+  };
+  const double clean = mean_seconds(Way::kDeath, {}, 0);
   const auto gap = std::chrono::duration_cast<Duration>(clean / 6 * 1s);
-  const double deaths = seconds_with(program, slice, Way::kDeath, gap, 4) / clean;
-  const double notices = seconds_with(program, slice, Way::kNotice, gap, 4) / clean;
+  const double deaths = mean_seconds(Way::kDeath, gap, 4) / clean;
+  const double notices = mean_seconds(Way::kNotice, gap, 4) / clean;
   fmt::print("{}: {:.1f} s, {:.2f} times that with deaths, {:.2f} with notices\n", name, clean, deaths,
              notices);
   EXPECT_LT(deaths, most_with_deaths);
@@ -87,7 +94,7 @@ TEST_P(ChurnTest, FourNodesThatGoInTurnCostLittle) {
 INSTANTIATE_TEST_SUITE_P(
     Jobs, ChurnTest,
     testing::Values(
-        Case{"NestedSparks", "bench/workloads/sat/Main.hs", {"90", "383", "2", "12"}, 20ms, 1.15, 1.05},
+        Case{"NestedSparks", "bench/workloads/sat/Main.hs", {"90", "383", "2", "12"}, 20ms, 1.15, 1.05, 4},
         Case{"Minimise", "bench/workloads/tsp/Main.hs", {"11", "1"}, 20ms, 1.15, 1.05},
         Case{"Rounds", "bench/workloads/share/Main.hs", {"rounds", "1", "8", "30"}, 10ms, 1.5, 1.25},
         Case{"Table", "bench/tables/regroup/Main.hs", {"even", "20000", "24"}, 10ms, 1.5, 1.25},
