@@ -26,7 +26,7 @@ TEST_F(Backups, HoldWhatEachPairOfReplicasAcknowledged) {
   std::vector<Hash> jobs;
   for (size_t deaf = 0; deaf < kReplicas; ++deaf) {
     const net::Address address = world.store.addresses()[deaf];
-    tap_requests(world, [&](const net::Address& receiver, const net::Message&, const Request& request) {
+    tap_requests(world, [address](const net::Address& receiver, const net::Message&, const Request& request) {
       return !(receiver == address && writes(request, 'C')) && !request.has_copy();
     });
     jobs.push_back(save(large));
