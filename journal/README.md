@@ -93,6 +93,13 @@ plan that was written before the code, and is not in the repository. `git show H
 | [Costs of 0.4.0](costs-of-correctness.md), [of 0.5.0](costs-of-0.5.0.md) | What the fixes of those releases cost in speed |
 | [A refused tree](refused-tree.md) | What was kept of some lost speed work |
 | [Targets](targets.md) | Earlier targets beside what was measured |
+| [Whole pushes](whole-pushes.md) | A job has one push of each package, in place of a search for a plan |
+| [Epochs](epochs.md) | A restore begins a new epoch, and terms guard against whole folders |
+| [Backups](backups.md) | One file for the store, and what users and nodes meet after a restore |
+| [The core of the graph](core-of-the-graph.md) | Parts that see only what they use, and must answer for each event |
+| [Tests and timing](tests-and-timing.md) | Seeds by name, scripted races, and ratios of speed as a report |
+| [Lost nodes](churn.md) | Going back to a snapshot when a repair might lose more |
+| [Split choices](split-choices.md), [kept lists](kept-lists.md) | Two ways to share work among a loop's turns, and the leaks that undid them |
 
 ## Bugs
 

@@ -1,36 +1,11 @@
-# Work on a choice among constants
+# Branches that become constant
 
-**Status:** in use, as `split_choices.cc`. [The manual](../docs/optimiser.md#work-that-does-not-change-in-a-loop) has the rule.
+**Status:** in use. The manual has the present details.
 
-**Problem.** `cost e = sum (map f (budget e))`, where `budget` chooses between two ranges, took 4 s against GHC's 0.01. A program that picked a range in a
-local helper, searched it and returned a `String` took 300 times as long as under GHC. GHC gets there by accident: strictness turns the rest of the
-function into a join point, each branch then calls that on a constant, and its last float moves the calls.
+`cost e = sum (map f (budget e))`, where `budget` chooses between two ranges, took 4 s against GHC's 0.01. Once the list is known to be needed, the sum becomes a join point, and each branch a call of it on a
+constant. That is after the last float that may move lists, so `constant_branches.cc` is a pass of its own, and moves only branches that give a scalar. Of sixteen variants that I wrote, GHC shares twelve.
+Lazuli shared two of those, and now nine. These three are left:
 
-| Option | Result |
-| --- | --- |
-| Do as GHC does, after strictness (`constant_branches.cc`, last in 919a7fb4) | Results are in registers by then, Core has no types, and effects are exposed. So it moved only a function's whole result, and only a number. It shared 9 of the 12 variants that GHC shares, and nothing that gave a `String` |
-| Widen that pass to all results | Not built. It must box padded tuples, and cut a join point where another argument is first needed. It still could not tell a list, which may leak |
-| Copy the call for each outcome before inlining, and let the ordinary float move the copies | **Chosen.** The late pass was deleted, and its tests pass |
-
-The early pass needs two facts that the late one had for nothing.
-
-- **Strictness.** `work r` may become `case tag of ...` only if it evaluates `r`. Demand analysis sees nothing through `build` and `foldr`. So `forcing.cc` runs the call
-  by name for 600 steps, and asks whether every path reaches `r`.
-- **Whether a result is a list or an action.** Following a value back to a constructor merges all callers of `foldr`, and a wrong guess would be a wild read.
-  So the front end notes on each function what its type says that it gives. Of a list, only [the start is kept](kept-lists.md).
-
-**Figures.** Each of 25 new forms calls its function 150 times, for a search of some milliseconds. A form counts as shared if the calls together cost about as much as two or three.
-
-| | `ghc -O2` | 919a7fb4 | Now |
-| --- | --- | --- | --- |
-| Shared, of 25 | 14 | 1 | 21 |
-| Of the 14 that GHC shares | 14 | 0 | 13 |
-
-The one that is left is a constant known only from a test: `f k | k == 500 = work k`. GHC does not share the other three either: a loop whose exit uses
-another argument, a list that fuses with its reader, and `accumArray`.
-
-**Wrong guesses.** The first version shared 9 forms. A choice is nearly always bound *inside* the call that uses it, since floating inwards has put it there, so
-choices are lifted first. And a local helper that is called once is a join point, not a function to inline.
-
-Copying a costly binding for each call that uses it would slow a function that runs once. Sharing the copies would keep a list whole. So such a binding is
-split by itself, and its readers run in each call.
+- The work goes on with another argument: `member k (fromList (map f (budget e)))`. The join point would have to be cut where `k` is first needed.
+- The function is inlined into a loop, and the join point starts with a call: `fib (if quick then 22 else 24)`.
+- The constant is known only from a test: `f k | k == 500 = work k`.

@@ -1,6 +1,9 @@
 # Keeping the start of a list
 
-**Status:** in use. [The manual](../docs/optimiser.md#lists-in-loops) says which lists it applies to.
+**Status:** not in use. It is in 15f77c30, which was reverted with [the splitting of choices](split-choices.md).
+
+**Why it was reverted.** It bounded the number of kept items, and not their size. 150 lazy lists of 200,000 numbers ran in 65 MB before, and then failed in 256 MB.
+A second try should keep only items that are known to be small. The rest of this entry describes 15f77c30.
 
 **Problem.** A list that a loop does not change can be shared or made again. Sharing keeps it whole, and making it again repeats its search. The compiler
 guessed which GHC would do, and each wrong guess was a cliff:

@@ -9,7 +9,7 @@ module Lazuli.Builtin
   , showParen, showString, readDerived, readConstructor, readField, readListPrecDefault, applyAll, applyEach
   , Maybe (..), Functor (fmap), Monoid (mempty, mappend), Applicative (pure, (<*>), liftA2), Located
   , Coercible, coerce, fromString
-  , unpackString, equalStrings, patternFail, runMain, constructorIndex, readInteger, keepStart, recall
+  , unpackString, equalStrings, patternFail, runMain, constructorIndex, readInteger
   ) where
 
 import Lazuli.Base
@@ -17,7 +17,6 @@ import Lazuli.Enum
 import Lazuli.Floating ()
 import Lazuli.IO
 import Lazuli.Ix
-import Lazuli.Kept
 import Lazuli.List
 import Lazuli.Monad
 import Lazuli.Num

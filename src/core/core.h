@@ -71,19 +71,6 @@ enum class Role : uint8_t { None, Build, Augment, Foldr };
 
 constexpr bool builds_list(Role role) { return role == Role::Build || role == Role::Augment; }
 
-// What a variable's type says that it gives, once it has all its arguments. Later passes change those, so
-// this holds only until the library is inlined.
-struct Yield {
-  enum class Kind : uint8_t {
-    Unknown,  // Perhaps an action, such as an applied type variable.
-    List,
-    Number,
-    Other,  // Another data type, or a type variable.
-  };
-  Kind kind = Kind::Unknown;
-  uint8_t args = 0;
-};
-
 struct Var {
   uint32_t id = 0;   // Dense, for side tables.
   std::string name;  // Not unique. A top-level name is qualified by its module: "Data.List.sort".
@@ -97,11 +84,9 @@ struct Var {
   bool is_evaluated = false;  // Data, or a parameter whose argument has been evaluated as a strict field has.
   bool may_be_padding = false;   // It may hold a `dummy`, of another type, on the paths that do not use it.
   bool is_overgrown = false;     // A global into which the optimiser has inlined as much as it may.
-  bool is_remade = false;        // A source of a list whose start is kept. It stays with that list.
   bool hides_invariant = false;  // A function that is inlined early, so that work in it can leave a loop.
   Rep result = Rep::Pointer;     // Of a worker that gives one number.
   Role role = Role::None;
-  Yield yield;
   const Var* origin = nullptr;  // For profiles: the program's own global whose text binds this local.
   Usage usage;
 };
@@ -167,22 +152,11 @@ class Program {
   const Constructor* double_box = nullptr;  // Double, and Float in the low half of one.
   const Constructor* cons = nullptr;        // The library's `:`. The front end sets it.
 
-  // Functions of the library that early passes bring into use. While these are set, they count as reachable.
-  struct Spares {
-    Var* keep_start = nullptr;
-    Var* recall = nullptr;
-  } spares;
-
   DataType* new_type(std::string name);
   const Constructor* add_constructor(DataType* type, std::string name, std::vector<Field> fields);
   Var* new_var(std::string name, Rep rep = Rep::Pointer);
   Var* new_part(const Var* whole, std::string_view suffix);  // Global, and the library's, if `whole` is.
   [[nodiscard]] size_t var_count() const { return vars_.size(); }
-
-  [[nodiscard]] std::vector<Var*> roots() const {
-    if (spares.recall == nullptr) return {entry};
-    return {entry, spares.keep_start, spares.recall};
-  }
 
   Expr* ref(Var* var);
   Expr* word(int64_t value);

@@ -43,7 +43,7 @@ void remove_unreachable_globals(Program& program) {
   const auto reach = [&](Var* var) {
     if (Expr* value = std::exchange(unreached[var->id], nullptr)) reached.push_back({var, value});
   };
-  std::ranges::for_each(program.roots(), reach);
+  reach(program.entry);
   for (size_t next = 0; next < reached.size();) {
     for_each_node(reached[next++].value, [&](const Expr* node) {
       if (node->kind == Expr::Kind::Var) reach(node->var);

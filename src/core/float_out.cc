@@ -3,22 +3,17 @@
 //   \x -> ... let t = e in b ...   =>   let t = e in \x -> ... b ...      if e does not use x, and may loop
 //
 // A scrutinee, an alternative or the call that makes a function floats in the same way, and so do the cheap
-// bindings that e needs. This runs before inlining, and only on the program's own code, which has no effects
-// to move.
-//
-// A list that is used once stays if it is cheap, or if GHC would fuse it. Where GHC might either fuse or
-// share it, a program may count on either, so only its start floats: see kept_lists.h.
+// bindings that e needs. A list stays if it is used once, and is cheap or will fuse. This
+// runs before inlining, and only on the program's own code, which has no effects to move.
 //
 // It runs once more when results have been unboxed. Then only a call of one of the program's own functions
 // floats, if it gives a number, which cannot leak. A loop's last call stays, since it runs once anyway.
 
 #include "core/dependencies.h"
 #include "core/fused_readers.h"
-#include "core/kept_lists.h"
 #include "core/long_work.h"
 #include "core/passes.h"
 #include "core/plain_lists.h"
-#include "core/small_items.h"
 #include "core/terms.h"
 #include "core/traverse.h"
 
@@ -37,12 +32,8 @@ bool is_huge(const Expr* expr) {
   return code_size(expr, kMostSize) > kMostSize;
 }
 
-// What follows the first action of a `do` block of IO or ST.
-const Var* continuation_of(const Expr* call) {
-  const Var* head = call->kind == Kind::App && call->args.size() == 2 ? head_of(call) : nullptr;
-  const bool binds =
-      is_one_of(head, {">>="}) && (head->name.ends_with(".IO.>>=") || head->name.ends_with(".ST.>>="));
-  return binds ? head_of(call->args[1]) : nullptr;
+bool repeats(const Expr* lambda, const Var* name) {
+  return !is_one_shot(lambda) && (name == nullptr || !name->usage.is_join || name->usage.is_loop_breaker);
 }
 
 class Floater {
@@ -67,7 +58,6 @@ class Floater {
         if (feeds_invariant_[list] || (stage != nullptr && known_[stage].lowest <= lowest))
           float_binding(list);
       }
-      for (const auto& [list, items] : std::exchange(to_keep_, {})) plan_keeping(list, items);
       floated_.assign(floor_ + 1, {});
       if (value->kind == Kind::Lam) {
         move_in_lambda(value, nullptr);
@@ -89,9 +79,7 @@ class Floater {
     Level lowest = 0;  // Where it could be.
     const Expr* let = nullptr;
     const Expr* function = nullptr;
-    const Var* host = nullptr;  // The thunk in whose value it is bound.
     bool floats = false;
-    int64_t kept_items = 0;  // Of a list whose start floats.
     bool folds_list = false;
   };
 
@@ -115,7 +103,6 @@ class Floater {
   void note_folded_lists(const Expr* expr) {
     for (const Reading& reading : fused_readings(expr)) fused_[reading.list] = reading;
     for_each_node(expr, [&](const Expr* node) {
-      if (const Var* rest = continuation_of(node)) is_continuation_[rest] = rest->usage.count == 1;
       if (node->kind != Kind::App || head_of(node) == nullptr || !known_[head_of(node)].folds_list) return;
       for (const Expr* arg : node->args) {
         if (arg->kind == Kind::Var) is_folded_[arg->var] = true;
@@ -126,53 +113,25 @@ class Floater {
   // A list that is used once is not kept if it will fuse, or if making an item costs no more than reading
   // one.
   bool is_better_remade(const Var* var, const Expr* value) {
-    if (var->is_remade || recalls_list(program_, value)) return true;
     if (var->usage.count != 1 || var->usage.is_repeated) return false;
     if (plain_.is_plain(var, value, PlainLists::Reader::Any)) return true;
     if (!work_.makes_list(value)) {
-      if (fused_[var].list == nullptr) return false;
-      if (plain_.is_plain(var, value, PlainLists::Reader::FusedByGhc)) {
-        left_to_fuse_.push_back(var);
-        return true;
-      }
-      if (!plain_.is_plain(var, value, PlainLists::Reader::PerhapsFusedByGhc)) return false;
-      if (known_[var].lowest < loop_level_) to_keep_.emplace_back(var, kMostSmallItems);
+      if (fused_[var].list == nullptr || !plain_.is_plain(var, value, PlainLists::Reader::FusedByGhc))
+        return false;
+      left_to_fuse_.push_back(var);
       return true;
     }
+    bool has_costly_items = false;
     for_each_node(value, [&](const Expr* node) {
-      if (node->kind == Kind::Var) feeds_invariant_[node->var] = true;
+      if (node->kind != Kind::Var) return;
+      feeds_invariant_[node->var] = true;
+      const Known& known = known_[node->var];
+      has_costly_items |=
+          node->var->is_global
+              ? work_.may_loop(node->var) && !work_.makes_list(node) && node->var->role == Role::None
+              : known.let != nullptr && known.let->bindings[0].value->kind == Kind::Lam;
     });
-    if (work_.has_costly_items(value) && !is_folded_[var]) return false;
-    if (fused_[var].list != nullptr || known_[var].lowest >= loop_level_ || !gives_list(value) ||
-        !is_costly_list(value, work_))
-      return true;
-    if (has_small_items(value, work_)) {
-      to_keep_.emplace_back(var, kMostSmallItems);
-    } else if (!is_folded_[var]) {
-      if (thins_stored_list(value)) return false;
-      to_keep_.emplace_back(var, kMostOtherItems);
-    }
-    return true;
-  }
-
-  // Such a list takes no more memory than its source, which the loop keeps anyway.
-  bool thins_stored_list(const Expr* list) {
-    const Expr* call = after_lets(list);
-    if (!is_one_of(head_of(call), {"filter"})) return false;
-    for (; list != call; list = list->body) {
-      if (is_var(call->args.back(), list->bindings[0].var)) return !work_.may_loop(list->bindings[0].value);
-    }
-    return true;
-  }
-
-  // A list that floats with its reader is made only once as it is.
-  void plan_keeping(const Var* list, int64_t items) {
-    if (known_[list].let->kind != Kind::Let) return;
-    for (const Var* each = list; each != nullptr; each = known_[each].host) {
-      if (known_[each].floats || known_[each].kept_items > 0) return;
-    }
-    known_[list].kept_items = items;
-    for (const Var* used : free_variables(known_[list].let->bindings[0].value)) float_binding(used);
+    return is_folded_[var] || !has_costly_items;
   }
 
   bool is_worth_floating(const Var* var, const Expr* value) {
@@ -234,20 +193,7 @@ class Floater {
 
   // A tail call here leaves every loop above the level `exit`.
   void plan(Expr* expr, Level level, Level exit, const Var* name = nullptr) {
-    if (expr->kind == Kind::Lam && repeats(expr, name)) return plan_loop(expr, level + 1, exit, name);
-    plan_parts(expr, level, exit, name);
-  }
-
-  void plan_loop(Expr* lambda, Level level, Level exit, const Var* name) {
-    if (name != nullptr && is_continuation_[name]) return plan_parts(lambda, level, exit, name);
-    const Var* outer_host = std::exchange(host_, nullptr);
-    const Level outer_level = std::exchange(loop_level_, level);
-    plan_parts(lambda, level, exit, name);
-    host_ = outer_host;
-    loop_level_ = outer_level;
-  }
-
-  void plan_parts(Expr* expr, Level level, Level exit, const Var* name) {
+    if (expr->kind == Kind::Lam && repeats(expr, name)) ++level;
     const auto exit_of = [&](const Expr* child) {
       const bool is_tail =
           expr->kind == Kind::Lam ? name != nullptr && name->usage.is_join : child != expr->body;
@@ -306,15 +252,13 @@ class Floater {
       const bool is_pinned = (var->usage.is_join && value->kind == Kind::Lam) || is_huge(value);
       lowest = std::max(lowest, is_pinned || level == floor_ ? level : lowest_level(value));
     }
-    for (const auto& [var, value] : expr->bindings)
-      known_[var] = {level, lowest, expr, value->kind == Kind::Lam ? value : nullptr, host_};
+    for (const Binding& binding : expr->bindings)
+      known_[binding.var] = {level, lowest, expr, binding.value->kind == Kind::Lam ? binding.value : nullptr};
     for (const auto& [var, value] : expr->bindings) {
       if (lowest < level && is_worth_floating(var, value)) float_binding(var);
     }
     for (const auto& [var, value] : expr->bindings) {
-      const Var* outer = std::exchange(host_, var);
       if (!is_number_[var]) plan(value, level, var->usage.is_join ? exit : level, var);
-      host_ = outer;
     }
     if (stage_ == Stage::Late) name_number(expr->body, exit);
     plan(expr->body, level, exit);
@@ -355,12 +299,6 @@ class Floater {
       }
     }
     const Known& known = known_[expr->bindings[0].var];
-    if (known.kept_items > 0 && !known.floats) {
-      const auto [shared, reader] =
-          keep_start(program_, expr->bindings[0].value, known.kept_items, work_, Remade::WhatWouldFuse);
-      std::ranges::copy(shared, std::back_inserter(floated_[known.lowest]));
-      expr->bindings[0].value = reader;
-    }
     if (!known.floats) {
       expr->body = move(expr->body);
       return expr;
@@ -380,11 +318,7 @@ class Floater {
   VarTable<Reading> fused_;
   VarTable<bool> feeds_invariant_;
   std::vector<const Var*> left_to_fuse_;
-  std::vector<std::pair<const Var*, int64_t>> to_keep_;
-  VarTable<bool> is_continuation_;
-  const Var* host_ = nullptr;
-  Level loop_level_ = 0;  // Of the innermost lambda that repeats, and is no continuation.
-  Level floor_ = 0;       // Level 0 is the top. Nothing leaves a constant for it, to live as long as the job.
+  Level floor_ = 0;  // Level 0 is the top. Nothing leaves a constant for it, to live as long as the job.
   std::vector<std::vector<Binding>> floated_;  // By the level that they go to.
 };
 

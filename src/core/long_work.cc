@@ -41,17 +41,6 @@ bool LongWork::makes_list(const Expr* expr) {
   return std::ranges::any_of(expr->alts, [&](const Alt& alt) { return makes_list(alt.body); });
 }
 
-bool LongWork::has_costly_items(const Expr* list) {
-  bool is_costly = false;
-  for_each_node(list, [&](const Expr* node) {
-    if (node->kind != Kind::Var) return;
-    const Var* var = node->var;
-    is_costly |=
-        var->is_global ? may_loop(var) && !makes_list(node) && var->role == Role::None : var->yield.args > 0;
-  });
-  return is_costly;
-}
-
 bool LongWork::fails(const Expr* expr) {
   if (is_let(expr) || expr->kind == Kind::Lam || expr->kind == Kind::App) return fails(expr->body);
   if (expr->alts.size() == 1) return fails(expr->alts[0].body);

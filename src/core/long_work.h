@@ -23,9 +23,6 @@ class LongWork {
   // It is made by a function of the library that fuses under GHC too.
   bool makes_list(const Expr* expr);
 
-  // Of such a list: it mentions another global that may loop, or a function of its own.
-  bool has_costly_items(const Expr* list);
-
   // Every path through it raises an error.
   bool fails(const Expr* expr);
 

@@ -268,7 +268,7 @@ void analyse_occurrences(Program& program) {
     }
     return position[var];
   };
-  std::ranges::for_each(program.roots(), reach);
+  reach(program.entry);
 
   Analyser analyser(program);
   Edges edges;

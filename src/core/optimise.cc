@@ -31,21 +31,13 @@ class Pipeline {
     swap_zips(program_);
     spell_out_strings(program_, kMostFusedCharacters);
     run("normalise", normalise);
-    show_invariants();
+    run("float-in", float_in);
     run("float-out", float_out);
     // Inlining the program's own functions into its loops shows more invariants.
     run("invariants", find_hidden_invariants);
     simplify_once(Phase::Own);
-    show_invariants();
-    run_if_useful("repeated-actions", keep_lists_of_repeated_actions);
-    run("float-out", float_out);
-    program_.spares = {};
-    done("prune");
-  }
-
-  void show_invariants() {
     run("float-in", float_in);
-    if (run_if_useful("choices", split_choices)) run("float-in", float_in);
+    run("float-out", float_out);
   }
 
   void fuse() {
@@ -79,6 +71,7 @@ class Pipeline {
 
   void conclude() {
     simplify_once(Phase::Last);
+    run_if_useful("constant-branches", float_constant_branches);
     run("float-numbers", float_numbers);
     run("float-in", float_in);
     spell_out_strings(program_, kMostStaticCharacters);
@@ -140,7 +133,6 @@ class Pipeline {
 }  // namespace
 
 void optimise(Program& program, const Options& options) {
-  if (!options.enabled) program.spares = {};
   remove_unreachable_globals(program);
   if (options.after_pass) options.after_pass("prune", program);
   if (options.enabled) Pipeline(program, options).run();

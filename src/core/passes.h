@@ -22,10 +22,9 @@ void precompute_tables(Program& program);     // Likewise.
 void split_definitions(Program& program);     // Likewise.
 bool precompute_constants(Program& program);  // Says whether anything changed.
 void normalise(Program& program);
-bool split_choices(Program& program);                              // * Says whether anything changed.
-bool keep_lists_of_repeated_actions(Program& program);             // * Likewise.
 void float_out(Program& program);                                  // *
 void float_numbers(Program& program);                              // *
+bool float_constant_branches(Program& program);                    // * Says whether anything changed.
 void find_hidden_invariants(Program& program);                     // *
 void float_in(Program& program);                                   // *
 void simplify(Program& program, Phase phase);                      // *

@@ -69,6 +69,7 @@ bool PlainLists::gives_one(const Expr* function, Arguments arguments) {
   if (function->kind != Kind::Var) return false;
   if (function->var->is_global && function->var->is_library)
     return library_gives_one(function->var->name, arguments);
+  // Whether GHC inlines one of the program's own functions cannot be told.
   if (reader_ == Reader::FusedByGhc && (function->var->is_global || function->var->usage.count != 1))
     return false;
   const Expr* value = definition(function->var, arguments.size(), /*is_list=*/true);
@@ -76,7 +77,7 @@ bool PlainLists::gives_one(const Expr* function, Arguments arguments) {
 }
 
 bool PlainLists::library_gives_one(std::string_view name, const Arguments& arguments) {
-  const bool is_fused = reader_ != Reader::Any;
+  const bool is_fused = reader_ == Reader::FusedByGhc;
   if (is_range(name, is_fused))
     return std::ranges::all_of(arguments, [&](const Expr* each) { return is_arithmetic(each, 0); });
   const auto is = [&](std::string_view function, size_t count) {
@@ -101,7 +102,7 @@ bool PlainLists::is_arithmetic(const Expr* expr, size_t arguments) {
     return false;
   switch (expr->kind) {
     case Kind::Var: {
-      if (reader_ != Reader::Any && is_integer_method(expr->var)) return true;
+      if (reader_ == Reader::FusedByGhc && is_integer_method(expr->var)) return true;
       const Expr* value = definition(expr->var, arguments, /*is_list=*/false);
       return value != nullptr ? is_arithmetic(value, arguments) : arguments == 0;
     }

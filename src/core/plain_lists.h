@@ -13,11 +13,10 @@ namespace lazuli::core {
 // items, as `filter` does, so making it again slows a reader only by a constant factor.
 //
 // For a reader that GHC fuses, a list may have `filter` and arithmetic on Integers in place of `init` and
-// `tail`. GHC makes that again too, so a program can count on its taking no memory. If such a list comes from
-// one of the program's own functions, GHC perhaps fuses it: whether it inlines the function cannot be told.
+// `tail`. GHC makes that again too, so a program can count on its taking no memory.
 class PlainLists {
  public:
-  enum class Reader : uint8_t { Any, FusedByGhc, PerhapsFusedByGhc };
+  enum class Reader : uint8_t { Any, FusedByGhc };
 
   PlainLists(const Program& program, LongWork& work);
 

@@ -64,12 +64,6 @@ size_t code_size(const Expr* expr, size_t limit) {
   return size;
 }
 
-bool is_one_of(const Var* function, std::initializer_list<std::string_view> names) {
-  if (function == nullptr || !function->is_library) return false;
-  const std::string_view name = std::string_view(function->name).substr(0, function->name.find('@'));
-  return std::ranges::count(names, name.substr(name.rfind('.') + 1)) > 0;
-}
-
 bool is_cold(const Var* global) {
   static constexpr auto kPrefixes =
       std::to_array<std::string_view>({"Text.Printf.", "Numeric.", "Lazuli.Lex.", "Lazuli.Read",

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <cstddef>
-#include <initializer_list>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -34,11 +33,6 @@ inline bool is_value(const Expr* expr) {
 inline bool is_let(const Expr* expr) { return expr->kind == Kind::Let || expr->kind == Kind::LetRec; }
 inline bool is_var(const Expr* expr, const Var* var) { return expr->kind == Kind::Var && expr->var == var; }
 
-inline const Expr* after_lets(const Expr* expr) {
-  while (is_let(expr)) expr = expr->body;
-  return expr;
-}
-
 inline bool is_product(const Constructor* constructor) { return constructor->type->constructors.size() == 1; }
 
 // One unboxed number.
@@ -62,11 +56,6 @@ inline bool has_unboxed_parameter(const Expr* expr) {
 }
 
 inline bool is_one_shot(const Expr* lambda) { return std::ranges::all_of(lambda->params, &Var::is_one_shot); }
-
-// Whether a lambda, which `name` binds unless that is null, may run twice each time that it is made.
-inline bool repeats(const Expr* lambda, const Var* name) {
-  return !is_one_shot(lambda) && (name == nullptr || !name->usage.is_join || name->usage.is_loop_breaker);
-}
 
 // The variable that `expr` is, or calls. Otherwise null.
 inline Var* head_of(const Expr* expr) {
@@ -96,14 +85,6 @@ size_t code_size(const Expr* expr, size_t limit);
 // is the only way to recognise a function.
 inline bool is_library_name(const Var* var, std::string_view name) {
   return var != nullptr && var->is_library && var->name == name;
-}
-
-// Likewise for a function or method of any module, by the last part of its name.
-bool is_one_of(const Var* function, std::initializer_list<std::string_view> names);
-
-// Of a function that gives a list: it is `enumFrom` or the like, at one of the library's types.
-inline bool makes_range(const Var* function) {
-  return function != nullptr && function->is_library && function->name.starts_with("Lazuli.Enum.Enum.");
 }
 
 // It is library code for text, which is large and seldom takes much of a run. It is compiled for size.

@@ -37,9 +37,6 @@ Translator::Translator(syntax::ModuleSet& modules, types::Checker& checker, core
 void Translator::translate_program(const Entity& entry) {
   program_.entry = request_copy(*entry.binding, {})[0];
   translate_queue(global_queue_, program_.globals);
-  const auto spare = [&](std::string_view name) { return use(*modules_.builtin_value(name), {})->var; };
-  program_.spares = {spare("keepStart"), spare("recall")};
-  translate_queue(global_queue_, program_.globals);
 }
 
 Var* Translator::new_global(std::string name, const syntax::Module& module) {
@@ -101,25 +98,11 @@ std::vector<core::Binding> Translator::translate_copy(const Copy& copy) {
     return result;
   }
   substitute(parameters, copy.dictionaries, substitution_);
-  for (size_t i = 0; i < binding.variables.size(); ++i)
-    copy.variables[i]->yield = yield_of(*binding.variables[i]);
   Var* whole = copy.variables.back();
   result.push_back({whole, right_side(binding)});
   if (binding.pattern != nullptr)
     Matcher(*this).destructure(*binding.pattern, whole, binding.variables, copy.variables, result);
   return result;
-}
-
-core::Yield Translator::yield_of(const Entity& variable) {
-  using enum core::Yield::Kind;
-  const auto [args, result] = checker_.final_result(variable);
-  if (result == nullptr || args > UINT8_MAX) return {};
-  const Entity* type = types::spine_of(result).head->constructor;
-  const auto count = static_cast<uint8_t>(args);
-  if (type == nullptr) return {result->kind == types::Type::Kind::App ? Unknown : Other, count};
-  if (type == list_type_) return {List, count};
-  if (type == integer_type_ || representation_.rep_of(type) != core::Rep::Pointer) return {Number, count};
-  return {type->kind == Entity::Kind::Data ? Other : Unknown, count};
 }
 
 // A function of the dictionaries. So each variable of a pattern has the right side to itself.

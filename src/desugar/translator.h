@@ -82,7 +82,6 @@ class Translator {
   void translate_queue(std::deque<Copy>& queue, std::vector<core::Binding>& out);
   std::vector<core::Binding> translate_copy(const Copy& copy);
   core::Expr* generic_value(syntax::Binding& binding, const syntax::Entity& variable);
-  core::Yield yield_of(const syntax::Entity& variable);
   bool is_forced(syntax::Binding& binding);
   core::Expr* right_side(const syntax::Binding& binding);
   core::Var* new_global(std::string name, const syntax::Module& module);
@@ -117,8 +116,6 @@ class Translator {
   core::Program& program_;
   Representation representation_;
   Dictionaries dictionaries_;
-  const syntax::Entity* list_type_ = modules_.builtin_value(":")->parent;
-  const syntax::Entity* integer_type_ = modules_.builtin_type("Integer");
 
   // A piece of syntax is never translated inside its own translation, so one table of each kind is enough.
   absl::flat_hash_map<const syntax::Entity*, core::Var*> values_;  // Of patterns' variables, and primitives.

@@ -252,20 +252,6 @@ Scheme Checker::method_scheme(const Instance& instance, const Entity& method) {
   return scheme;
 }
 
-std::pair<size_t, Type*> Checker::final_result(const Entity& variable) {
-  const Scheme* scheme = environment_.known_scheme(variable);
-  if (scheme == nullptr) return {};
-  size_t count = 0;
-  Type* type = follow(scheme->type);
-  for (; environment_.store().is_function(type); ++count) type = follow(type->argument);
-  const Entity* named = spine_of(type).head->constructor;
-  if (named == nullptr || named->kind != Entity::Kind::Newtype) return {count, type};
-  type = environment_.field_types(*named->members[0])[0];
-  const bool is_plain =
-      spine_of(type).head->constructor != nullptr && !environment_.store().is_function(type);
-  return {count, is_plain ? type : nullptr};
-}
-
 std::string Checker::describe_type(const Entity& value) {
   const Scheme& scheme = environment_.scheme_of(value);
   std::string text;

@@ -60,10 +60,6 @@ class Checker {
   // parameter.
   std::vector<const Entity*> field_representations(const Entity& constructor);
 
-  // How many arguments a checked variable's type shows, and the type of its result, or of the field of
-  // a newtype there. That is null if it is unknown, or may be a function.
-  std::pair<size_t, Type*> final_result(const Entity& variable);
-
   std::string describe_type(const Entity& value);  // Such as "Eq a => Show b => a -> b".
 
  private:

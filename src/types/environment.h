@@ -31,11 +31,6 @@ class Environment {
 
   // For a synonym, its expansion.
   const Scheme& scheme_of(const Entity& entity);
-  // Null if it has not been checked yet.
-  [[nodiscard]] const Scheme* known_scheme(const Entity& entity) const {
-    const auto found = schemes_.find(&entity);
-    return found == schemes_.end() ? nullptr : &found->second;
-  }
   void set_scheme(const Entity& entity, Scheme scheme) { schemes_[&entity] = std::move(scheme); }
 
   // Whether the library takes the class as proof of how a type is represented, and converts values on its

@@ -118,36 +118,30 @@ main = do
     assert in_little_memory(tmp_path, program, b"") == "6000000\n6000000"
 
 
-@pytest.mark.parametrize("signature, count", [
-    ("odds :: Int -> [Int]", "length [x | x <- odds n, x /= i]"),
-    ("", "length . filter (/= i) $ odds n"),
-    ("", "sum (map (signum . subtract i) (odds (toInteger n)))")])
-def test_a_list_that_a_helper_filters_for_a_loop_is_not_kept(tmp_path, signature, count):
+@pytest.mark.parametrize("solve, answer", [
+    ("count m (grow (if m > 10 then 23 else 3))", "8388608"),
+    ("case named (if m > 10 then 6000000 else 10) of (name, xs) -> length name + length (filter (/= -m) xs)", "6000001"),
+    ("score m [[s .. s + 99999] | s <- [1 .. 120], odd s]", "6000000"),
+    ("score m (map (take 100000 . iterate (+ 1)) (filter odd [1 .. if m > 10 then 120 else 2]))", "6000000")],
+    ids=["a tree", "a list in a pair", "long rows", "chosen rows"])
+def test_lazy_data_that_a_loop_does_not_change_is_not_kept(tmp_path, solve, answer):
     program = f"""
-{signature}
-odds n = filter odd [1 .. 2 * n]
-main = do
-  n <- (\\text -> 6000000 + length text) <$> getContents
-  mapM_ (\\i -> print ({count})) [0, -1]
+data Tree = Leaf Int | Node Tree Tree
+grow :: Int -> Tree
+grow depth = go depth 1 where go d x = if d == 0 then Leaf x else Node (go (d - 1) (2 * x)) (go (d - 1) (2 * x + 1))
+count :: Int -> Tree -> Int
+count m (Leaf x) = fromEnum (x /= -m)
+count m (Node a b) = count m a + count m b
+named :: Int -> (String, [Int])
+named n = if n < 0 then ("", []) else ("a", take n (iterate (+ 1) 1))
+score :: Int -> [[Int]] -> Int
+score _ [] = 0
+score m (row : rows) = let n = length (filter (/= -m) row) in n `seq` n + score m rows
+solve :: Int -> Int
+solve m = {solve}
+main = getContents >>= mapM_ (print . solve . read) . words
 """
-    assert in_little_memory(tmp_path, program, b"") == "6000000\n6000000"
-
-
-@pytest.mark.parametrize("items", [
-    "drop k (filter odd [1 .. 12000000 + n])",
-    "odds (if odd k then 12000000 else 12000002)",
-    "filter (> 0) (tail (odds (if odd k then 12000002 else 12000004)))",
-    "words (unwords (map show (filter odd [1 .. if odd k then 12000000 else 12000002])))"])
-def test_only_the_start_of_a_long_list_that_turns_could_share_is_kept(tmp_path, items):
-    program = f"""
-odds :: Int -> [Int]
-odds top = go 1 where go x = if x > top then [] else x : go (x + 2)
-count :: Int -> [a] -> Int
-{{-# NOINLINE count #-}}
-count k xs = (length xs + k) `div` 1000000
-main = getContents >>= \\text -> let n = length text in print [count k ({items}) | k <- [n + 1 .. 3]]
-"""
-    assert in_little_memory(tmp_path, program, b"") == "[6,6,6]"
+    assert in_little_memory(tmp_path, program, b"11 12") == f"{answer}\n{answer}"
 
 
 def test_st_makes_a_vector_in_place(tmp_path):

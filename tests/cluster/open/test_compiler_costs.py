@@ -1,8 +1,10 @@
-"""The compiler takes time in proportion to a program."""
+"""The compiler takes time in proportion to a program, and its code does no work twice."""
 
+import subprocess
 from pathlib import Path
 
 import compile_time
+import pytest
 from known_bugs import TRIES, known_bug
 from programs import LAZULI
 
@@ -17,3 +19,51 @@ def test_compiling_many_live_locals_takes_linear_time(tmp_path, monkeypatch):
     for _ in TRIES:
         for count in 1000, 250:
             assert processor_seconds(10 * count) < 12 * processor_seconds(count)
+
+
+@known_bug("the list is fused into a loop that is taken to run once")
+@pytest.mark.parametrize("walked", ["primes", "(if n >= 0 then primes else [])"], ids=["named", "chosen"])
+def test_a_named_list_that_a_repeated_action_walks_is_computed_once(program, walked):
+    source = program(f"""
+import Control.Monad
+import Debug.Trace
+main = do
+  n <- length <$> getContents
+  let primes = filter (\\k -> trace "work" (all ((/= 0) . mod k) [2 .. k - 1])) [n + 100 .. n + 109]
+  replicateM_ (n + 5) (forM_ {walked} print)
+""")
+    done = subprocess.run([LAZULI, "eval", source], input=b"", capture_output=True, timeout=120, check=True)
+    assert done.stderr.decode().splitlines().count("work") == 10
+
+
+@known_bug("the filter is fused into the action, which then holds its source")
+def test_a_repeated_action_does_not_keep_a_source_that_cannot_fuse(program):
+    source = program("""
+import Control.Monad
+score :: Int -> Int
+score n = if n < 10 then n else n `rem` 10 + score (n `quot` 10)
+main = do
+  n <- length <$> getContents
+  let scores = map score [n .. 10000000]
+      best = filter (> 62) (tail scores)
+  replicateM_ 2 (mapM_ print best)
+""")
+    done = subprocess.run([LAZULI, "eval", "--memory", "64M", source], input=b"", capture_output=True, timeout=120)
+    assert done.stdout == b"63\n63\n"
+
+
+@known_bug("the list floats out of the loop, and is kept")
+@pytest.mark.parametrize("signature, count", [
+    ("odds :: Int -> [Int]", "length [x | x <- odds n, x /= i]"),
+    ("", "length . filter (/= i) $ odds n"),
+    ("", "sum (map (signum . subtract i) (odds (toInteger n)))")])
+def test_a_list_that_a_helper_filters_for_a_loop_is_not_kept(program, signature, count):
+    source = program(f"""
+{signature}
+odds n = filter odd [1 .. 2 * n]
+main = do
+  n <- (\\text -> 6000000 + length text) <$> getContents
+  mapM_ (\\i -> print ({count})) [0, -1]
+""")
+    done = subprocess.run([LAZULI, "eval", "--memory", "64M", source], input=b"", capture_output=True, timeout=120)
+    assert done.stdout == b"6000000\n" * 2
