@@ -120,7 +120,8 @@ main = do
 
 @pytest.mark.parametrize("solve, answer", [
     ("count m (grow (if m > 10 then 23 else 3))", "8388608"),
-    ("case named (if m > 10 then 6000000 else 10) of (name, xs) -> length name + length (filter (/= -m) xs)", "6000001"),
+    ("case named (if m > 10 then 6000000 else 10) of (name, xs) -> length name + length (filter (/= -m) xs)",
+     "6000001"),
     ("score m [[s .. s + 99999] | s <- [1 .. 120], odd s]", "6000000"),
     ("score m (map (take 100000 . iterate (+ 1)) (filter odd [1 .. if m > 10 then 120 else 2]))", "6000000")],
     ids=["a tree", "a list in a pair", "long rows", "chosen rows"])
