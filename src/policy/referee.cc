@@ -38,14 +38,8 @@ constexpr double kNodesPerLevel = 6;
 constexpr double kPatiencePerAge = 1.0 / 32;
 // What it has gained is set against later losses, up to this part of its age.
 constexpr double kCreditPerAge = 1.0 / 2;
-// The first rest lasts so many times the loss. Each further one doubles that, up to the run's age.
+// A rest lasts so many times the loss. Each further one is twice as long, up to the run's age.
 constexpr double kRestPerLoss = 4;
-
-// With no copy to bound its loss, a run must be quicker to retreat, and slower to try again.
-constexpr double kLonePatienceParts = 5;
-constexpr double kLoneRestPerLoss = 10;
-constexpr double kQuietMoving = 0.1;
-constexpr double kHomeMemory = 0.9;
 
 constexpr Duration kLeastInterval = 20ms;
 constexpr size_t kNodesPerLeastInterval = 16;
@@ -61,10 +55,6 @@ void Referee::note(const Reading& run) {
     const double span = run.age - last_.age;
     const double plain = std::min(kPlainWork, kPlainWorkPerNode * static_cast<double>(run.nodes));
     doubt_ += std::min(span - (run.work - last_.work) / plain, run.moving - last_.moving);
-    if (!kRace && is_home() && run.moving - last_.moving < kQuietMoving * span) {
-      at_home_ = {kHomeMemory * at_home_.age + span, 0,
-                  kHomeMemory * at_home_.allocated_bytes + run.allocated_bytes - last_.allocated_bytes};
-    }
     loss_ = std::max(loss_ + loss_since_last(run), -kCreditPerAge * run.age);
   }
   while (milestones_.size() > 1 && milestones_[1].allocated_bytes < run.allocated_bytes &&
@@ -105,9 +95,7 @@ std::optional<double> Referee::age_of_copy_at(const Milestone& run) const {
 double Referee::loss_since_last(const Reading& run) const {
   const std::optional<double> from = age_of_copy_at(last_);
   const std::optional<double> to = age_of_copy_at(run);
-  double alone = from && to ? *to - *from : run.work - last_.work;
-  if (at_home_.allocated_bytes > 0)
-    alone = (run.allocated_bytes - last_.allocated_bytes) * at_home_.age / at_home_.allocated_bytes;
+  const double alone = from && to ? *to - *from : run.work - last_.work;
   return std::min(run.age - last_.age - alone, run.moving - last_.moving);
 }
 
@@ -142,7 +130,7 @@ void Referee::judge_spreading(const Reading& run) {
   const std::optional<uint64_t> any = whim();
   if (is_home()) {
     const double rest =
-        std::max((kRace ? kRestPerLoss : kLoneRestPerLoss) * loss_,
+        std::max(kRestPerLoss * loss_,
                  std::min(std::ldexp(2 * kPatience * kRestPerLoss, retreats_ - 1), *home_since_));
     if (has_room && (any ? *any % 2 == 1 : !kRetreat.is_forced() && run.age < *home_since_ + rest)) return;
     home_since_.reset();
@@ -150,8 +138,7 @@ void Referee::judge_spreading(const Reading& run) {
     return;
   }
   const double levels = std::round(std::log(static_cast<double>(run.nodes)) / std::log(kNodesPerLevel));
-  const double patience =
-      std::max(kPatience * (1 + levels) / (kRace ? 1 : kLonePatienceParts), kPatiencePerAge * run.age);
+  const double patience = std::max(kPatience * (1 + levels), kPatiencePerAge * run.age);
   if (loss_ < -patience) retreats_ = 0;
   // The run's own data has copies on many nodes.
   const bool would_fit = has_room && (wants_copy() || run.live_share < kMostShareAtHome);
@@ -161,7 +148,6 @@ void Referee::judge_spreading(const Reading& run) {
 }
 
 Duration Referee::interval(Duration since_spread, size_t nodes) const {
-  if (!kRace && !is_home() && loss_ >= 0) return 2 * kLeastInterval;
   if (copy_ != Copy::kNotBegun || nodes < kLeastRacingNodes || doubt_ < -last_.age / 2)
     return Duration::max();
   const auto least = kLeastInterval * static_cast<int64_t>(1 + nodes / kNodesPerLeastInterval);

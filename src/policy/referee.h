@@ -90,8 +90,6 @@ class Referee {
   std::optional<double> home_since_;
   int retreats_ = 0;  // Since it last gained.
   double seconds_at_home_ = 0;
-  // The rule without a copy: what the root did at home while little moved, with older readings fading.
-  Milestone at_home_;
 };
 
 }  // namespace lazuli::policy
