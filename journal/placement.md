@@ -1,6 +1,6 @@
 # Where and when sparks run
 
-**Status:** in use. The manual has the present details.
+**Status:** in use, but for the debt, which [the race](race.md) has replaced. The manual has the present details.
 
 **Problem.** Searches that share data ran 1.3 to 1.6 times as fast on eight nodes as on one. Traces showed four faults of the scheduler, apart from the cost of moving data.
 Nodes took consumers and left the producers to one node. Waits for evaluation were booked as losses, and a rest, which made the root fetch everything, lengthened itself.
