@@ -31,6 +31,7 @@
 
 #include "graph/global_heap.h"
 #include "net/transport.h"
+#include "policy/stealing.h"
 #include "sched/code_numbers.h"
 #include "sched/members/roster.h"
 #include "sched/remote/bundles.h"
@@ -64,8 +65,11 @@ class Stealing {
   Stealing(Scheduler& scheduler, graph::GlobalHeap& heap, Bundles& bundles, Host& host, const net::Peer& self,
            const CodeNumbers& code, Time now);
 
-  // Until it has measured otherwise.
-  void presume_slow() { sparing_.set_presumed_slow(true); }
+  // Until it has measured otherwise several times. The first figure is of its start as much as of its work.
+  void presume_slow() {
+    sparing_.set_presumed_slow(true);
+    slow_paces_ = policy::kMostSlowPaces;
+  }
   // `first_victim` is asked next.
   void set_roster(const Roster& roster, const std::optional<net::Peer>& first_victim);
   // The node will take no more work.
