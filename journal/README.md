@@ -99,6 +99,7 @@ plan that was written before the code, and is not in the repository. `git show H
 | [The core of the graph](core-of-the-graph.md) | Parts that see only what they use, and must answer for each event |
 | [Tests and timing](tests-and-timing.md) | Seeds by name, scripted races, and ratios of speed as a report |
 | [Lost nodes](churn.md) | Going back to a snapshot when a repair might lose more |
+| [The race](race.md) | A copy on one node bounds the loss from spreading, against one rule with no copy |
 | [Split choices](split-choices.md), [kept lists](kept-lists.md) | Two ways to share work among a loop's turns, and the leaks that undid them |
 
 ## Bugs
