@@ -85,7 +85,9 @@ def test_status_shows_the_level(make_cluster, program):
 
 
 def test_a_dead_nodes_shards_come_back_from_their_spares(make_cluster, program, switches):
-    cluster = make_cluster(4, "--threads=1", **switches)
+    # The victim must own shards. A node that races the job owns none, and nor does any but the root after a retreat.
+    words = [*switches.values(), "-race", "-retreat"]
+    cluster = make_cluster(4, "--threads=1", LAZULI_SWITCHES=",".join(words))
     job, root = start_slow_levels(cluster, program)
     cluster.kill(next(name for name in cluster.node_names() if name != root))
     assert cluster.ok("result", "--wait", job) == SLOW_ANSWER

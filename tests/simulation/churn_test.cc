@@ -4,6 +4,7 @@
 #include "simulation/known_bug.h"
 #include "simulation/repairs_only.h"
 #include "simulation/snapshot_site.h"
+#include "simulation/targets.h"
 
 namespace lazuli::simulation {
 namespace {
@@ -85,7 +86,8 @@ TEST_P(ChurnTest, FourNodesThatGoInTurnCostLittle) {
   EXPECT_LT(deaths, most_with_deaths);
   EXPECT_LT(notices, most_with_deaths);
   if (name == std::string_view("Table")) {
-    KNOWN_BUG(EXPECT_LT(notices, most_with_notices), "notices");
+    // It is met or missed by where in a round the notices come. The known bug below has the worst case.
+    hope_below("time with notices over the clean run", notices, most_with_notices);
   } else {
     EXPECT_LT(notices, most_with_notices);
   }
