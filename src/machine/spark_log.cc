@@ -21,14 +21,18 @@ uint64_t SparkLog::read(const Run& run, std::vector<Spark>& out) {
   for (const SparkCell *cell = run.newest, *newer = nullptr; cell != nullptr;
        newer = cell, cell = cell->older) {
     ++count;
-    if (const Value thunk = follow(cell->thunk); is_waiting(thunk)) waiting_.push_back({cell, newer, thunk});
+    const Value thunk = follow(cell->thunk);
+    if (thunk.is_evaluated()) continue;
+    // Another thread may enter it at any time, so its header is read only once.
+    if (const Header header = thunk.header(); header.is_thunk())
+      waiting_.push_back({cell, newer, thunk, header.low()});
   }
   learn(run);
 
   const SparkCell* previous = nullptr;
   intptr_t counted = last_.counted;
-  for (const auto& [cell, newer, thunk] : waiting_ | std::views::reverse) {
-    const Recursion recursion{thunk.header().low(), stride_to(*cell, run)};
+  for (const auto& [cell, newer, thunk, code] : waiting_ | std::views::reverse) {
+    const Recursion recursion{code, stride_to(*cell, run)};
     if (recursion != list_) {
       counted = depth_of(*cell, run);
     } else if (const SparkCell& first = first_of(*cell, list_.stride_bytes, previous, run);
@@ -46,8 +50,7 @@ uint64_t SparkLog::read(const Run& run, std::vector<Spark>& out) {
 void SparkLog::learn(const Run& run) {
   std::optional<Recursion> seen;
   int votes = 0;
-  for (const auto& [cell, newer, thunk] : waiting_) {
-    const uint32_t code = thunk.header().low();
+  for (const auto& [cell, newer, thunk, code] : waiting_) {
     const auto rise = static_cast<intptr_t>(cell->stack - (newer == nullptr ? run.stack : newer->stack));
     if (newer != nullptr && Recursion{code, rise} == seen.value_or(list_) &&
         !is_waiting(follow(newer->thunk)))

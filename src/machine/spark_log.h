@@ -65,6 +65,7 @@ class SparkLog {
     const SparkCell* cell;
     const SparkCell* newer;
     Value thunk;
+    uint32_t code;
   };
   std::vector<Waiting> waiting_;  // Newest first, during read().
   Recursion list_;
