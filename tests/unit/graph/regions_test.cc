@@ -71,15 +71,16 @@ TEST(Regions, ALongListTakesFewWaitsAndTwelveBytesACell) {
   EXPECT_LT(counters(heaps[0]).bytes_sent, 12 * kCells);
 }
 
-TEST(Regions, AListWhoseTailsHaveEachGoneWithASparkTakesFewWaits) {
+TEST(Regions, AListWhoseTailsHaveEachGoneWithASparkComesInFewRegions) {
   constexpr int64_t kCells = 100'000;
-  RegionHeaps heaps(2);
+  RegionHeaps heaps(3);
   const heap::Handle list = heaps[0].keep(heaps[0].list(kCells));
   std::vector<Heaps::Shared> loans;
   for (heap::Handle tail = heaps[0].keep(list.get()); loans.size() < 1000; tail.set(tail.get().pointer(1)))
-    loans.push_back(heaps.share(0, 1, tail.get()));
+    loans.push_back(heaps.share(0, loans.empty() ? 1 : 2, tail.get()));
   EXPECT_EQ(read_list(heaps[1], loans.front().value.get()), kCells);
-  EXPECT_LT(counters(heaps[1]).fetch_round_trips, 50);
+  // Each region names the next, so it costs a round trip, whether or not a task waits for that.
+  EXPECT_LT(counters(heaps[0]).regions, 50);
   EXPECT_LT(counters(heaps[0]).bytes_sent, 20 * kCells);
 }
 
