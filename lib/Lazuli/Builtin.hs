@@ -9,7 +9,7 @@ module Lazuli.Builtin
   , showParen, showString, readDerived, readConstructor, readField, readListPrecDefault, applyAll, applyEach
   , Maybe (..), Functor (fmap), Monoid (mempty, mappend), Applicative (pure, (<*>), liftA2), Located
   , Coercible, coerce, fromString
-  , unpackString, equalStrings, patternFail, runMain, constructorIndex, readInteger, keepStart, recall
+  , unpackString, equalStrings, patternFail, runMain, constructorIndex, readInteger, keepStart, recall, dropWhileFusing
   ) where
 
 import Lazuli.Base

@@ -250,6 +250,13 @@ dropWhile skip list = go list
     go (x : xs) | skip x = go xs
     go xs = xs
 
+-- | The optimiser uses it where the list is made for it alone.
+dropWhileFusing :: (a -> Bool) -> [a] -> [a]
+{-# INLINE dropWhileFusing #-}
+dropWhileFusing skip xs = build $ \cons nil ->
+  let step x next = oneShot (\ !skipping -> if skipping && skip x then next True else cons x (next False))
+   in foldr step (\ !_ -> nil) xs True
+
 span, break :: (a -> Bool) -> [a] -> ([a], [a])
 {-# INLINE span #-}
 {-# INLINE break #-}

@@ -171,6 +171,7 @@ class Program {
   struct Spares {
     Var* keep_start = nullptr;
     Var* recall = nullptr;
+    Var* drop_while_fusing = nullptr;
   } spares;
 
   DataType* new_type(std::string name);
@@ -181,7 +182,7 @@ class Program {
 
   [[nodiscard]] std::vector<Var*> roots() const {
     if (spares.recall == nullptr) return {entry};
-    return {entry, spares.keep_start, spares.recall};
+    return {entry, spares.keep_start, spares.recall, spares.drop_while_fusing};
   }
 
   Expr* ref(Var* var);

@@ -39,8 +39,9 @@ class Pipeline {
     show_invariants();
     run_if_useful("repeated-actions", keep_lists_of_repeated_actions);
     run("float-out", float_out);
+    fuse_drop_while(program_);
     program_.spares = {};
-    done("prune");
+    done("drop-while");
   }
 
   void show_invariants() {

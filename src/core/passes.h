@@ -24,6 +24,7 @@ bool precompute_constants(Program& program);  // Says whether anything changed.
 void normalise(Program& program);
 bool split_choices(Program& program);                              // * Says whether anything changed.
 bool keep_lists_of_repeated_actions(Program& program);             // * Likewise.
+void fuse_drop_while(Program& program);                            // *
 void float_out(Program& program);                                  // *
 void float_numbers(Program& program);                              // *
 void find_hidden_invariants(Program& program);                     // *

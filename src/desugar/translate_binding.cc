@@ -38,7 +38,7 @@ void Translator::translate_program(const Entity& entry) {
   program_.entry = request_copy(*entry.binding, {})[0];
   translate_queue(global_queue_, program_.globals);
   const auto spare = [&](std::string_view name) { return use(*modules_.builtin_value(name), {})->var; };
-  program_.spares = {spare("keepStart"), spare("recall")};
+  program_.spares = {spare("keepStart"), spare("recall"), spare("dropWhileFusing")};
   translate_queue(global_queue_, program_.globals);
 }
 
