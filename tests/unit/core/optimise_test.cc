@@ -101,8 +101,7 @@ INSTANTIATE_TEST_SUITE_P(
         "* a + b) [(n, 1), (2, n), (n, n)])",
         "f n = fromEnum (and [any (== x) [1 .. n] | x <- [2 .. n * n]])",
         "f n = uncurry (+) (foldl' (\\(a, b) x -> a `seq` b `seq` (a + x, b * x)) (0, 1) [1 .. n])",
-        "f n = sum (dropWhile (< n) (map (* 3) [1 .. n]))",
-        "f n = sum [a * b | (a, b) <- [(1, n), (n, 2)]]",
+        "f n = sum (dropWhile (< n) (map (* 3) [1 .. n]))", "f n = sum [a * b | (a, b) <- [(1, n), (n, 2)]]",
         "f n = length (do { x <- [1 .. n]; guard (x > 3); Just y <- [mfilter odd (Just x)]; return y })",
         "f n = if n < 2 then n else f (n - 1) + f (n - 2)",
         "f n = go (+ 1) n where go g k = if k <= 0 then 0 else g (go g (k - 1))",
@@ -111,6 +110,23 @@ INSTANTIATE_TEST_SUITE_P(
 TEST(Optimise, DropWhileSharesTheRestOfAStoredList) {
   const Subject subject("f :: [Int] -> [Int]\nf xs = dropWhile (< 9) xs", "f [n .. 99]");
   EXPECT_EQ(subject.allocations(), 0U) << subject.text();
+}
+
+TEST(Optimise, OnlyTheParallelSideOfACutOffMakesThunks) {
+  const Subject subject(R"(f :: Int -> Int
+f n | n < 2 = n
+    | n > 20 = left `par` (right `pseq` left + right)
+    | otherwise = left + right
+  where left = f (n - 1) * f (n `div` 3) + f (n `div` 5)
+        right = f (n - 2) * f (n `div` 4) + f (n `div` 6))");
+  const Expr* cut_off = nullptr;
+  for_each_node(subject.code(), [&](const Expr* node) {
+    if (node->alts.size() > 1 && count_nodes(node, is_barrier) > 0) cut_off = node;
+  });
+  ASSERT_NE(cut_off, nullptr) << subject.text();
+  EXPECT_EQ(count_nodes(subject.code(), is_let), count_nodes(cut_off, is_let)) << subject.text();
+  for (const Alt& side : cut_off->alts)
+    EXPECT_EQ(count_nodes(side.body, is_let) > 0, count_nodes(side.body, is_barrier) > 0) << subject.text();
 }
 
 TEST(Optimise, ReturnsANestedProductInRegisters) {
