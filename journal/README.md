@@ -101,6 +101,7 @@ plan that was written before the code, and is not in the repository. `git show H
 | [Lost nodes](churn.md) | Going back to a snapshot when a repair might lose more |
 | [The race](race.md) | A copy on one node bounds the loss from spreading, against one rule with no copy |
 | [Winning back 0.5.0](winning-back-0.5.0.md) | Four fixes for shared lazy data, and one for lazy lists that lost |
+| [Small gains on one core](small-gains-on-one-core.md) | Three changes that wait to be timed |
 | [Split choices](split-choices.md), [kept lists](kept-lists.md) | Two ways to share work among a loop's turns, and the leaks that undid them |
 
 ## Bugs
