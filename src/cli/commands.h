@@ -62,7 +62,7 @@ struct ClusterOption {
 // A program, where its imports come from, and the files that it may read.
 struct ProgramOptions {
   void add_to(CLI::App& parser);
-  // The modules that are in files.
+  // The modules that are in files, and the kernels.
   [[nodiscard]] store::Program gather() const;
   // Likewise those that only pushed modules import.
   [[nodiscard]] syntax::Lookup lookup() const;
@@ -78,6 +78,7 @@ struct ProgramOptions {
   std::vector<std::string> extensions;
   std::vector<std::string> files;
   std::vector<std::string> data;
+  std::vector<std::string> kernels;
   std::vector<std::pair<std::string, std::string>> renamed_files;  // Names, with their paths.
 };
 

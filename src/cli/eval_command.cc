@@ -34,6 +34,7 @@ code::CompileResult compile(const store::Program& program, const EvalOptions& op
     (&source == &program.sources(0) ? request.main : request.modules[source.module()]) = {source.file_name(),
                                                                                           source.text()};
   }
+  for (const store::Kernel& kernel : program.kernels()) request.kernels[kernel.name()] = kernel.module();
   return code::compile(request);
 }
 
@@ -110,6 +111,7 @@ void evaluate(const EvalOptions& options, const Arguments& arguments) {
   const Header entry = code::Loader::instance().load(executable);
   const Time compiled = now();
   machine::Options settings{.arguments = arguments};
+  for (const code::NamedBlock& block : executable.blocks) settings.blocks.push_back(block.hash);
   settings.heap.nursery_bytes = options.nursery_bytes;
   settings.heap.limit_bytes = options.memory_bytes;
   machine::Streams streams{

@@ -85,6 +85,8 @@ void get_job(store::Client& client, const Hash& id, const fs::path& folder) {
     const fs::path& name = files.data.emplace_back(add_file(data.name()));
     client.read_data(data, id, [&](std::string_view bytes) { delivery.append(name, bytes); });
   }
+  for (const store::Kernel& kernel : program.kernels())
+    files.kernels.emplace_back(kernel.name(), delivery.add(kernel.name() + ".wasm", kernel.module()));
 
   client.input(id, job.input(), [&](std::string_view bytes) {
     while (!bytes.empty()) {

@@ -128,7 +128,11 @@ syntax::Lookup ProgramOptions::lookup() const {
   return lookup;
 }
 
-store::Program ProgramOptions::gather() const { return gather_program(file, lookup()); }
+store::Program ProgramOptions::gather() const {
+  store::Program program = gather_program(file, lookup());
+  add_kernels(program, kernels);
+  return program;
+}
 
 store::Versions ProgramOptions::versions() const {
   store::Versions versions;

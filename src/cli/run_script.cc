@@ -74,6 +74,8 @@ std::string run_script(const Hash& id, const store::JobRecord& job, const JobFil
       command += fmt::format(" --data {}={}", name_word(data.name()), data.version());
     }
   }
+  for (const auto& [name, path] : files.kernels)
+    command += fmt::format(" {}{}", shell_word("--kernel=" + name + "="), script_path(path));
   command += R"( "$@" )" + script_path(files.main);
   if (!job.arguments().empty()) command += " --";
   for (const std::string& argument : job.arguments()) command += " " + shell_word(argument);

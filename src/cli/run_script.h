@@ -16,6 +16,7 @@ struct JobFiles {
   std::filesystem::path main;
   std::vector<std::filesystem::path> attached;
   std::vector<std::filesystem::path> data;
+  std::vector<std::pair<std::string, std::filesystem::path>> kernels;  // With their names.
 };
 
 // It attaches each file under the name that the program knows, wherever it had to be written.

@@ -1,6 +1,8 @@
 #include "cli/sources.h"
 
+#include "base/file.h"
 #include "cli/exit.h"
+#include "store/limits.h"
 #include "syntax/read_package.h"
 
 namespace lazuli::cli {
@@ -33,6 +35,34 @@ store::Program to_program(std::vector<syntax::ModuleFile> modules) {
 
 store::Program gather_program(const std::filesystem::path& main_file, const syntax::Lookup& lookup) {
   return to_program(refusing_large([&] { return syntax::read_program(main_file, lookup); }));
+}
+
+void add_kernels(store::Program& program, const std::vector<std::string>& kernels) {
+  std::map<std::string, std::string> modules;
+  size_t bytes = program.ByteSizeLong();
+  for (const std::string& text : kernels) {
+    const size_t equals = text.find('=');
+    if (equals == std::string::npos || equals == 0)
+      throw ExitError(kWrongUsage, fmt::format("--kernel takes NAME=FILE, not '{}'", text));
+    const std::string path = text.substr(equals + 1);
+    if (!std::filesystem::exists(path))
+      throw ExitError(kWrongUsage, fmt::format("--kernel: File does not exist: {}", path));
+    const std::string module = read_file(path, store::kMaxSourceBytes);
+    const auto [known, is_new] = modules.try_emplace(text.substr(0, equals), module);
+    if (known->second != module)
+      throw ExitError(kWrongUsage, fmt::format("--kernel gives two files for {}", known->first));
+    if (is_new) bytes += module.size();
+    if (bytes > store::kMaxSourceBytes) {
+      throw ExitError(kUnavailable,
+                      fmt::format("{} is too large: a program and its kernels may have {} MiB together", path,
+                                  store::kMaxSourceBytes >> 20));
+    }
+  }
+  for (auto& [name, module] : modules) {
+    store::Kernel& kernel = *program.add_kernels();
+    kernel.set_name(name);
+    kernel.set_module(std::move(module));
+  }
 }
 
 PushedFiles gather_push(const std::filesystem::path& path, const std::vector<std::string>& extensions) {

@@ -11,6 +11,9 @@ namespace lazuli::cli {
 // The modules that syntax::read_program finds.
 store::Program gather_program(const std::filesystem::path& main_file, const syntax::Lookup& lookup = {});
 
+// Each is given as NAME=FILE.
+void add_kernels(store::Program& program, const std::vector<std::string>& kernels);
+
 struct PushedFiles {
   store::Program modules;
   packages::CabalFile cabal;

@@ -25,7 +25,7 @@ namespace {
 
 using Status = CompileResult::Status;
 
-constexpr uint64_t kProtocolVersion = 3;
+constexpr uint64_t kProtocolVersion = 4;
 constexpr int kCheckIntervalMilliseconds = 20;
 // After a longer one between checks, this process was paused.
 constexpr Duration kLongestGap = 1s;
@@ -173,6 +173,11 @@ std::string CompileRequest::serialise() const {
   out.byte(optimise ? 1 : 0);
   out.byte(is_trusted ? 1 : 0);
   out.sized(cache_folder.native());
+  out.varint(kernels.size());
+  for (const auto& [name, module] : kernels) {
+    out.sized(name);
+    out.sized(module);
+  }
   return out.take();
 }
 
@@ -188,6 +193,10 @@ CompileRequest CompileRequest::parse(std::string_view bytes) {
   request.optimise = in.byte() != 0;
   request.is_trusted = in.byte() != 0;
   request.cache_folder = in.sized();
+  for (size_t left = in.count(); left > 0; --left) {
+    const std::string name(in.sized());
+    request.kernels[name] = in.sized();
+  }
   return request;
 }
 

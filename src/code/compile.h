@@ -27,6 +27,7 @@ struct CompileRequest {
   bool is_trusted = false;  // It is the caller's own, so the compiler need not be confined.
   // Empty for none. Compilers may share one. Its contents are trusted, so only a trusted request uses it.
   std::filesystem::path cache_folder;
+  std::map<std::string, std::string> kernels;  // WebAssembly modules, by name.
 
   [[nodiscard]] std::string serialise() const;
   static CompileRequest parse(std::string_view bytes);

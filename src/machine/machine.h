@@ -22,6 +22,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/hash.h"
 #include "base/spin_lock.h"
 #include "code/abi.h"
 #include "code/object.h"
@@ -72,7 +73,8 @@ struct Options {
   uint64_t safe_points_per_run = 0;
   std::vector<std::string> files;  // Each one's attached_name.
   Board::Options board;
-  Disk* disk = nullptr;  // Null for none.
+  Disk* disk = nullptr;      // Null for none.
+  std::vector<Hash> blocks;  // The job's, among which are its kernels. They are mapped before any task runs.
 };
 
 class Machine : private heap::Roots {

@@ -38,6 +38,7 @@ code::CompileRequest request_for(const store::Program& program) {
     const store::Source& source = program.sources(i);
     request.modules.emplace(source.module(), code::SourceFile{source.file_name(), source.text()});
   }
+  for (const store::Kernel& kernel : program.kernels()) request.kernels[kernel.name()] = kernel.module();
   return request;
 }
 

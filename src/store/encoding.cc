@@ -46,6 +46,20 @@ void check_shape(const Manifest& input) {
   check_size("the files' names have", name_bytes, kMaxArgumentBytes);
 }
 
+// All other bytes that are hashed here begin with a length, and no length is written like this.
+Hash with_kernels(const Hash& plain, const Program& program) {
+  if (program.kernels().empty()) return plain;
+  ByteWriter out;
+  out.word(UINT64_MAX);
+  out.word(UINT64_MAX);
+  out.hash(plain);
+  for (const Kernel& kernel : program.kernels()) {
+    out.sized(kernel.name());
+    out.sized(kernel.module());
+  }
+  return Hash::of(out.view());
+}
+
 }  // namespace
 
 std::string encode_alike(const google::protobuf::MessageLite& message) {
@@ -66,7 +80,7 @@ Hash program_hash(const Program& program) {
     out.sized(source.file_name());
     out.sized(source.text());
   }
-  return Hash::of(out.view());
+  return with_kernels(Hash::of(out.view()), program);
 }
 
 Hash job_id(std::string_view user, const Commit& commit) {
@@ -96,7 +110,7 @@ Hash content_of(std::string_view user, const Commit& commit) {
     out.sized(data.name());
     out.varint(data.version());
   }
-  return Hash::of(out.view());
+  return with_kernels(Hash::of(out.view()), commit.program());
 }
 
 void check_limits(const Program& program) {
@@ -104,7 +118,8 @@ void check_limits(const Program& program) {
   if (static_cast<size_t>(program.sources_size()) > kMaxModules) {
     refuse("the program has {} modules, and the limit is {}", program.sources_size(), kMaxModules);
   }
-  check_size("the program has", program.ByteSizeLong(), kMaxSourceBytes);
+  check_size(program.kernels().empty() ? "the program has" : "the program and its kernels have",
+             program.ByteSizeLong(), kMaxSourceBytes);
 }
 
 void check_limits(const Commit& commit) {

@@ -66,7 +66,11 @@ bool has_same_own_code(const Program& job, const Commit& repeat) {
     return now.version() == 0 && imported.contains(now.module()) && find_source(job, now.module()) == nullptr;
   };
   const auto is_used = [&](const ModuleVersion& pin) { return find_source(job, pin.module()) != nullptr; };
+  const auto is_same_kernel = [](const Kernel& then, const Kernel& now) {
+    return then.name() == now.name() && then.module() == now.module();
+  };
   return job.sources(0).text() == repeat.program().sources(0).text() &&
+         std::ranges::equal(job.kernels(), repeat.program().kernels(), is_same_kernel) &&
          std::ranges::all_of(job.sources(), is_kept) &&
          std::ranges::none_of(repeat.program().sources(), hides_the_library) &&
          std::ranges::all_of(repeat.pins(), is_used);
