@@ -96,6 +96,7 @@ Each has a test in `tests/simulation/race_test.cc`. `simulate` also runs its pro
 
 | I assumed | In fact | Change |
 | --- | --- | --- |
+| A retreat can be undone cheaply | On 250 machines a table's small early levels lost time, so it retreated, grew to 8 GB on its root, and took 50 s to leave through one link ([figures](where-the-time-goes.md)) | A run whose tables have owners does not retreat |
 | Allocation alone measures progress | A loop that allocates nothing seemed far ahead of its copy at a gain of 1.3, and the copy was dropped | The lesser of two measures |
 | The copy's mean pace predicts its future | A search whose later rounds allocate less kept its copy for 15 s of 17, though it gained | Its recent pace |
 

@@ -6,3 +6,41 @@
 
 The target is one job on 10,000 cores. The most that can be borrowed is 2,048. At that size, how far is each kind of job from the hardware's limit, and do its machines
 compute, send, wait, or have a long tail? One machine cannot show tails from unequal machines, or an exchange among 250 real links.
+
+## Method
+
+250 virtual machines of 8 cores, with one node each, and one more for the replicas. The build was 56b48a26. A round trip took 2 ms, and a link carried about 150 MB/s. The fastest tenth of the machines ran a fixed loop
+twice as fast as the slowest tenth. Each figure is from one run, by `bench/machines.py`, which reads each kernel's counts ten times a second.
+
+A machine has finished a phase once its workers have had 99% of their time in it. Shares are of all cores, until 90% of the machines have finished. *Sending* is the nodes' own processes, interrupts and the tunnels. *Stolen* is time that the host gave to others.
+
+## The table
+
+Times are in seconds.
+
+| Job and phase | Took | Limit | Half done | 90% | Last | Workers | Sending | Disk | Idle | Stolen | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **A skewed tree,** `semigroups 54 170` | 52.5 | 38 | 51.5 | 51.6 | 51.7 | 90% | 2% | 0% | 3% | 4% | There is no tail |
+| **A lazy heap of 48 GB,** `bigheap 2000000000 20 1 10` | 15.8 | 2.8 | 15.0 | 15.1 | 15.6 | 26% | 4% | 0% | 66% | 3% | See its walks |
+| A typical one of its 21 walks | 0.7 | 0.12 | 0.2 | 0.35 | 0.7 | | | | | | More work: the fullest node held 2.4 times the mean, and nothing moves once it is built |
+| **A table,** `puzzle 32` | **Stopped at 75** | 2 | | | | 1% | 5% | 0% | 90% | 3% | |
+| Levels 1 to 27 | 9.0 | 0.3 | | | | 1% | 3% | 0% | 95% | 1% | Waiting for others: each round has a fixed cost at its maker |
+| Level 28 | 18.2 | 0.1 | 17.3 | 18.2 | 18.3 | 1% | 5% | 0% | 92% | 3% | Waiting for the root, to which the run had [retreated](race.md) |
+| Level 29 | 30.7 | 0.2 | 30.7 | 30.8 | 30.8 | 0% | 5% | 0% | 92% | 3% | Waiting for the root to send 7 GB out again, through one link |
+| Level 30 | 19.0 | 0.3 | 19.1 | 19.1 | 19.1 | 2% | 8% | 0% | 85% | 5% | The same |
+| Level 31, of 10^9 states | 2.2 | 0.5 | 2.3 | 2.3 | 2.3 | 8% | 13% | 0% | 72% | 7% | Waiting for mail, at 50 MB/s a machine |
+
+240 short jobs from 40 users, at 20 a second beside the tree, took 0.15 s in the median and 0.34 s at the slowest 1%. The worst took 0.65 s. Their work is 0.1 s on one core.
+
+**How the limits were counted.** For the tree and the heap, it is the time that all threads spent evaluating, over 2,000. For the table it is the links: about 3 successors and one spare of 8 bytes for each state,
+over 250 × 150 MB/s, plus five round trips a level. The tree's answer is the published one. The heap's was not checked, and the table gave none.
+
+## What it says
+
+| Job | Machines were | So |
+| --- | --- | --- |
+| The tree | Busy, within 1.4 times the limit. But 15% of the threads' time was collecting, with under 1 MB live: 900 collections a second on each node, each of which waits for the slowest of eight threads. The worst node was stopped for 32 s of 52 | Give each less to do: collect nurseries without stopping other threads |
+| The heap | In the tail, for half of each walk | Move data from the nodes that finish last |
+| The table | Waiting | Change how they coordinate. A run whose tables have owners no longer retreats. Rounds must not pass through the maker shard by shard |
+
+The table was slower on 250 machines than it had been on 32, where it took 62 s with a loss of power. No test on one machine had shown this: there the root's link is ten times as fast.

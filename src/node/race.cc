@@ -50,6 +50,7 @@ policy::Referee::Reading Race::read(const wire::Tally& own, const wire::Tally& a
   run.root_live_share = static_cast<double>(own.progress().live_bytes()) / limit_bytes;
   run.lacks_memory = counter(stats, "spilled_bytes") + counter(stats, "tasks_evicted") > 0 ||
                      own.progress().crowded_bytes() > 0;
+  run.has_owned_tables = counter(stats, "table_rounds") > 0;
   return run;
 }
 

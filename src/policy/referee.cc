@@ -142,7 +142,8 @@ void Referee::judge_spreading(const Reading& run) {
   if (loss_ < -patience) retreats_ = 0;
   // The run's own data has copies on many nodes.
   const bool would_fit = has_room && (wants_copy() || run.live_share < kMostShareAtHome);
-  if (run.nodes == 1 || !would_fit || !kRetreat.applies(any ? *any % 2 == 1 : loss_ > patience)) return;
+  const bool has_lost = loss_ > patience && !run.has_owned_tables;
+  if (run.nodes == 1 || !would_fit || !kRetreat.applies(any ? *any % 2 == 1 : has_lost)) return;
   home_since_ = run.age;
   ++retreats_;
 }

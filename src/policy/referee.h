@@ -15,6 +15,7 @@
 //
 // A run that has lost time *retreats*: only its root takes work, and the other nodes are free. It goes on
 // there, with its snapshots, and tries again ever more seldom, since a search may grow until it does gain.
+// A run whose tables have owners stays spread: all of them would cross the root's one link, and back.
 //
 //                   it has lost more than it may
 //     spread ------------------------------------------> home
@@ -55,6 +56,7 @@ class Referee {
     double live_share = 0;
     double root_live_share = 0;
     bool lacks_memory = false;  // On any node.
+    bool has_owned_tables = false;
   };
 
   // A copy starts from `main`, so it could not catch up with a run that has not.

@@ -70,6 +70,13 @@ TEST_F(Judged, EarlierGainsPayForAShortLoss) {
   EXPECT_TRUE(referee_.is_home());
 }
 
+TEST_F(Judged, ARunWhoseTablesHaveOwnersRacesButStaysSpread) {
+  run_.has_owned_tables = true;
+  pass(10, 0.1, 0.1);
+  EXPECT_TRUE(referee_.wants_copy());
+  EXPECT_EQ(referee_.seconds_at_home(), 0);
+}
+
 TEST_F(Judged, ARootThatFillsUpSpreadsAtOnce) {
   pass(1, 0.1, 0.1);
   ASSERT_TRUE(referee_.is_home());
