@@ -16,6 +16,7 @@
 #include "node/free_memory.h"
 #include "node/snapshots/keeper.h"
 #include "node/worker_link.h"
+#include "policy/waves.h"
 #include "sched/clock.h"
 #include "sched/members/members.h"
 #include "sched/members/roster.h"
@@ -47,6 +48,7 @@ struct Settings {
   uint64_t machine_id = 0;                                 // The same for all nodes under one kernel.
   size_t machine_cores = SIZE_MAX;                         // Divided by the number of evaluators.
   size_t large_job_nodes = sched::Roster::kLarge;          // Above it, common values go along open links.
+  policy::Waves waves;
   store::Crash previous_crash;
   std::optional<store::MemoryKills> kills_at_start;
   SnapshotSettings snapshots;

@@ -122,6 +122,7 @@ class Job {
 
   const Context& context() { return context_; }
   JobTree& tree() { return tree_; }
+  [[nodiscard]] const JobTree& tree() const { return tree_; }
   wire::Spec& mutable_spec() { return spec_; }
   Gathering& gathering() { return gathering_; }
 

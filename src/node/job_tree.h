@@ -44,6 +44,7 @@ class JobTree {
   // For the root, which keeps the job to itself until it calls spread().
   void spread(Time now);
   void update_roster(std::span<const net::Peer> members);
+  bool invite(size_t places) { return roster_.invite(places); }
   void close(sched::Roster::Closure closure, Time now);
   void pulse(Time now);
   void set_wants_timelines(bool wanted) { wants_timelines_ = wanted; }

@@ -27,6 +27,8 @@ constexpr Duration kMaxPatience = 2s;
 constexpr Duration kNewsInterval = 20ms;
 // The queue waits for the first report to learn whether the job makes sparks.
 constexpr Duration kFirstPulse = 50ms;
+// Until all nodes are invited, pulses come this often in each doubling of the run's age.
+constexpr int kWavePulses = 16;
 // Each pulse brings the timelines one level up the tree.
 constexpr int kPulsesForTrace = 10;
 // Behind a cut link a node stays a member, so the store cannot tell for how long it has been away. Between
@@ -55,6 +57,13 @@ wire::Spec make_spec(const store::RootOrder& order, const code::Executable& exec
   return spec;
 }
 
+// A later run replaces an earlier one wherever that still runs, and may need any node's memory or files.
+sched::Roster first_roster(const Context& context, const store::RootOrder& order) {
+  const bool is_first = order.earlier_starts() == 0 && !order.resumes();
+  return {context.transport.self(), context.members,
+          is_first ? context.settings.waves.first_nodes : SIZE_MAX};
+}
+
 // Sparks can need more memory than the program does, even those that have ended, and so can the attempts of a
 // search. Only a run without them shows what the job needs. Returns false if this was one.
 bool ask_for_leaner_run(const wire::Spec& spec, wire::Tally& tally) {
@@ -71,7 +80,7 @@ bool ask_for_leaner_run(const wire::Spec& spec, wire::Tally& tally) {
 
 RootJob::RootJob(const Context& context, RunId run, const store::RootOrder& order,
                  code::Executable executable, Time now)
-    : Job(context, run, make_spec(order, executable), {context.transport.self(), context.members}, now),
+    : Job(context, run, make_spec(order, executable), first_roster(context, order), now),
       job_(Hash::from_bytes(order.job())),
       executable_(std::move(executable)),
       largest_node_bytes_(order.largest_node_bytes()),
@@ -87,7 +96,7 @@ RootJob::RootJob(const Context& context, RunId run, const store::RootOrder& orde
       director_(context, order, mutable_spec(), tree(), gathering()),
       race_(context, run, order, spec(), tree()) {
   context.blocks.open(run, job_, split_hashes(spec().blocks()), 0, {});
-  count_members(tree().roster().size());
+  count_members(tree().roster().whole_size());
 }
 
 void RootJob::on_loaded(Time now) {
@@ -176,6 +185,20 @@ void RootJob::spread(Time now) {
   follow_roster({}, now);
 }
 
+void RootJob::invite_more(const store::Stats& stats, Time now) {
+  if (!tree().has_spread() || tree().roster().is_whole()) return;
+  const bool lacks_memory =
+      store::counter(stats, "spilled_bytes") + store::counter(stats, "tasks_evicted") > 0;
+  const double used_seconds =
+      store::counter(stats, "work_seconds") + store::counter(stats, "communicating_seconds");
+  if (tree().invite(lacks_memory ? SIZE_MAX
+                                 : context().settings.waves.next(tree().roster().size(), used_seconds))) {
+    tree().pulse(now);
+    follow_roster({}, now);
+  }
+  pulse_interval_ = std::min(pulse_interval_, std::max(kNewsInterval, (now - tree().start()) / kWavePulses));
+}
+
 void RootJob::pulse(Time now) {
   last_pulse_ = now;
   pulse_interval_ =
@@ -191,6 +214,7 @@ void RootJob::on_counted(Time now) {
   const wire::Tally tally = total(now);
   context().store.report(job_, tally.stats(), tally.progress());
   if (race_.on_counted(own_tally(), tally, now)) follow_roster({}, now);
+  invite_more(tally.stats(), now);
   director_.on_counted(own_tally().stats(), tally.stats(), now);
   const LostWorkers::NewRun due = lost_workers_.note(tally.stats(), tree().roster().size());
   if (most_commits_ == UINT64_MAX && due != LostWorkers::NewRun::kNotYet) {
@@ -424,7 +448,7 @@ void RootJob::count_members(size_t members) {
 }
 
 bool RootJob::has_lacked_nodes(const store::Stats& stats) const {
-  return has_lacked_members_ ||
+  return has_lacked_members_ || (tree().has_spread() && !tree().roster().is_whole()) ||
          (store::counter(stats, "unanswered_deposits") > 0 && waits_for_nodes_ < kMostWaits);
 }
 

@@ -66,6 +66,7 @@ class RootJob : public Job {
   Time look_for_spare(Time now);
   // Tells the other nodes of the job.
   void spread(Time now);
+  void invite_more(const store::Stats& stats, Time now);
   void pulse(Time now);
   // Says in the log why work has been lost.
   void explain_losses(store::Stats& stats) const;

@@ -98,7 +98,7 @@ void Evaluation::set_roster(const sched::Roster& roster, const std::optional<net
   courier_.set_roster(roster);
   crowding_.set_roster(roster, context_.node.self(), context_.settings.machine_cores);
   const size_t above = roster.place_of(context_.node.self()).value_or(0);
-  if (above == 0 || nodes_ <= context_.settings.large_job_nodes) return;
+  if (above == 0 || roster.whole_size() <= context_.settings.large_job_nodes) return;
   global_heap_.set_parent(roster.at(roster.present_parent(above)));
 }
 

@@ -4,6 +4,7 @@
 
 #include "simulation/targets.h"
 #include "simulation/trial.h"
+#include "store/encoding.h"
 
 namespace lazuli::simulation {
 namespace {
@@ -253,6 +254,16 @@ TEST(Scheduling, AThousandNodesWorkWithinASecond) {
   Trial trial(program, 1000, 2ms);
   trial.network().run_for(1s);
   aim_above("nodes at work", trial.nodes_at_work(), 899);
+}
+
+TEST(Scheduling, ASmallJobStartsNoMoreWorkersOnALargerCluster) {
+  const Program program = workload("queens", {"9", "3"});
+  for (const size_t nodes : {16, 300}) {
+    Trial trial(program, nodes);
+    trial.finish();
+    EXPECT_EQ(trial.answer().output, "352\n");
+    EXPECT_EQ(store::counter(trial.stats(), "nodes_with_code"), 16);
+  }
 }
 
 TEST(Code, NobodySendsMoreThanEightCopiesThoughHoldersDieAndLie) {

@@ -40,20 +40,22 @@ void go_round(size_t ring, size_t place, size_t least, size_t random_steps, cons
 
 }  // namespace
 
-Roster::Roster(const net::Peer& root, Members members)
+Roster::Roster(const net::Peer& root, Members members, size_t invited)
     : root_(root),
       members_(std::move(members)),
       after_root_(std::ranges::upper_bound(members_.all(), root) - members_.all().begin()),
-      founders_(members_.all().size() + (std::ranges::binary_search(members_.all(), root) ? 0 : 1)) {}
+      founders_(members_.all().size() + (std::ranges::binary_search(members_.all(), root) ? 0 : 1)),
+      invited_(invited) {}
 
 Roster Roster::decode(std::string_view bytes, Members members) {
   ByteReader in(bytes);
   Roster roster(net::Peer::read(in), std::move(members));
   roster.version_ = in.varint();
+  if (const size_t invited = in.varint()) roster.invited_ = invited;
   for (size_t left = in.count(); left > 0; --left) roster.joined_.push_back(net::Peer::read(in));
   for (size_t left = in.count(); left > 0; --left) {
     const size_t place = in.varint();
-    if (place == 0 || place >= roster.size())
+    if (place == 0 || place >= roster.whole_size())
       throw Error("malformed roster: place {} cannot be absent", place);
     roster.absent_.insert(place);
   }
@@ -66,6 +68,7 @@ std::string Roster::encode() const {
   ByteWriter out;
   root_.write(out);
   out.varint(version_);
+  out.varint(invited_ == SIZE_MAX ? 0 : invited_);
   out.varint(joined_.size());
   for (const net::Peer& peer : joined_) peer.write(out);
   out.varint(absent_.size());
@@ -78,7 +81,7 @@ std::string Roster::encode() const {
 bool Roster::update(std::span<const net::Peer> members) {
   std::vector<bool> is_listed(members.size());
   std::set<size_t> absent;
-  const size_t size_before = size();
+  const size_t size_before = whole_size();
   for (size_t place = 0; place < size_before; ++place) {
     const auto found = std::ranges::lower_bound(members, at(place));
     if (found != members.end() && *found == at(place)) {
@@ -90,7 +93,7 @@ bool Roster::update(std::span<const net::Peer> members) {
   for (size_t i = 0; i < members.size(); ++i) {
     if (!is_listed[i]) joined_.push_back(members[i]);
   }
-  if (size() == size_before && absent == absent_) return false;
+  if (whole_size() == size_before && absent == absent_) return false;
   absent_ = std::move(absent);
   ++version_;
   return true;
@@ -101,6 +104,14 @@ void Roster::close(Closure closure) {
   ++version_;
 }
 
+bool Roster::invite(size_t places) {
+  const size_t size_before = size();
+  invited_ = std::max(invited_, places);
+  if (size() == size_before) return false;
+  ++version_;
+  return true;
+}
+
 const net::Peer& Roster::at(size_t place) const {
   if (place == 0) return root_;
   if (place >= founders_) return joined_.at(place - founders_);
@@ -108,12 +119,16 @@ const net::Peer& Roster::at(size_t place) const {
 }
 
 std::optional<size_t> Roster::place_of(const net::Peer& peer) const {
+  const size_t place = find(peer);
+  return place < size() ? std::optional(place) : std::nullopt;
+}
+
+size_t Roster::find(const net::Peer& peer) const {
   if (peer == root_) return 0;
   const std::span<const net::Peer> members = members_.all();
   if (const auto found = std::ranges::lower_bound(members, peer); found != members.end() && *found == peer)
     return 1 + (found - members.begin() + members.size() - after_root_) % members.size();
-  const auto found = std::ranges::find(joined_, peer);
-  return found == joined_.end() ? std::nullopt : std::optional(founders_ + (found - joined_.begin()));
+  return founders_ + (std::ranges::find(joined_, peer) - joined_.begin());
 }
 
 std::vector<net::Peer> Roster::on_machine_of(const net::Peer& peer) const {
@@ -122,8 +137,12 @@ std::vector<net::Peer> Roster::on_machine_of(const net::Peer& peer) const {
   std::vector<net::Peer> here(members.begin(), members.end());
   if (founders_ > members_.all().size() && is_here(root_)) here.push_back(root_);
   std::ranges::copy_if(joined_, std::back_inserter(here), is_here);
-  if (has_absent())
-    std::erase_if(here, [&](const net::Peer& other) { return !is_present(*place_of(other)); });
+  if (present() < whole_size()) {
+    std::erase_if(here, [&](const net::Peer& other) {
+      const size_t place = find(other);
+      return place >= size() || !is_present(place);
+    });
+  }
   return here;
 }
 
@@ -153,6 +172,7 @@ std::vector<size_t> Roster::children(size_t place) const {
   if (place + 1 < founders_) {
     places = split(place, subtree(place).end);
     places.pop_back();
+    std::erase_if(places, [&](size_t child) { return child >= size(); });
     return places;
   }
   const size_t first = founders_ + (place + 1 - founders_) * kFanOut;

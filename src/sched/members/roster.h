@@ -7,8 +7,12 @@
 //
 // In the tree, a node's descendants are the places that follow it, so most edges stay inside a machine. Later
 // nodes hang below the last member.
+//
+// A young run invites only the first places (see policy/waves.h). The others are like nodes that have yet to
+// join.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -42,7 +46,7 @@ class Roster {
   };
 
   // `members` need not include the root.
-  Roster(const net::Peer& root, Members members);
+  Roster(const net::Peer& root, Members members, size_t invited = SIZE_MAX);
   // The encoding leaves out the members. Throws Error.
   static Roster decode(std::string_view bytes, Members members);
   [[nodiscard]] std::string encode() const;
@@ -50,13 +54,18 @@ class Roster {
   // Follows the cluster's sorted membership. Returns whether anything changed.
   bool update(std::span<const net::Peer> members);
   void close(Closure closure);
+  // The first so many places, unless more are. Returns whether any is new.
+  bool invite(size_t places);
 
   // Grows with every change.
   [[nodiscard]] uint64_t version() const { return version_; }
   // At the run's start.
   [[nodiscard]] const Members& members() const { return members_; }
   // Absent nodes count, here and in peers() and children().
-  [[nodiscard]] size_t size() const { return founders_ + joined_.size(); }
+  [[nodiscard]] size_t size() const { return std::min(whole_size(), invited_); }
+  // With those that are not invited yet.
+  [[nodiscard]] size_t whole_size() const { return founders_ + joined_.size(); }
+  [[nodiscard]] bool is_whole() const { return size() == whole_size(); }
   [[nodiscard]] const net::Peer& at(size_t place) const;
   [[nodiscard]] auto peers() const {
     return std::views::iota(size_t{0}, size()) |
@@ -64,12 +73,13 @@ class Roster {
   }
   [[nodiscard]] const net::Peer& root() const { return root_; }
   [[nodiscard]] bool is_present(size_t place) const { return !absent_.contains(place); }
-  [[nodiscard]] size_t present() const { return size() - absent_.size(); }
+  [[nodiscard]] size_t present() const {
+    return size() - static_cast<size_t>(std::distance(absent_.begin(), absent_.lower_bound(size())));
+  }
   [[nodiscard]] const Closure& closure() const { return closure_; }
   [[nodiscard]] bool takes_work(size_t place) const {
     return place == 0 || (!closure_.is_home && place != closure_.copy_place);
   }
-  [[nodiscard]] bool has_absent() const { return !absent_.empty(); }
   [[nodiscard]] std::optional<size_t> place_of(const net::Peer& peer) const;
   // Those that are present, in the same order in every job.
   [[nodiscard]] std::vector<net::Peer> on_machine_of(const net::Peer& peer) const;
@@ -91,11 +101,14 @@ class Roster {
   };
 
   [[nodiscard]] Subtree subtree(size_t place) const;
+  // whole_size() for a stranger.
+  [[nodiscard]] size_t find(const net::Peer& peer) const;
 
   net::Peer root_;
   Members members_;
   size_t after_root_;  // The index among the members of place 1.
   size_t founders_;    // The members and the root.
+  size_t invited_;
   uint64_t version_ = 1;
   std::vector<net::Peer> joined_;
   std::set<size_t> absent_;

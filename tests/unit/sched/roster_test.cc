@@ -112,6 +112,29 @@ TEST(Roster, NeighboursAreMutualAndTheSameUnderEveryRoot) {
   EXPECT_EQ(one.neighbours(700, false, 12), another.neighbours(100, false, 12));
 }
 
+TEST(Roster, NodesThatAreNotInvitedAreInNoShape) {
+  std::vector<net::Peer> all = members(300);
+  Roster roster(all[0], Members(all), 18);
+  all.erase(all.begin() + 100);
+  all.erase(all.begin() + 5);
+  EXPECT_TRUE(roster.update(all));
+  for (const size_t invited : {18, 36, 300}) {
+    EXPECT_EQ(roster.invite(invited), invited > 18);
+    const Roster copy = Roster::decode(roster.encode(), roster.members());
+    EXPECT_EQ(copy.size(), invited);
+    EXPECT_EQ(copy.present(), invited - (copy.is_whole() ? 2 : 1));
+    size_t edges = 0;
+    for (size_t place = 0; place < invited; ++place) {
+      edges += copy.children(place).size();
+      for (const auto& peers :
+           {copy.lifelines(place), copy.neighbours(place, true, 8), copy.neighbours(place, false, 8)}) {
+        for (const net::Peer& peer : peers) EXPECT_LT(copy.place_of(peer).value_or(invited), invited);
+      }
+    }
+    EXPECT_EQ(edges, invited - 1);
+  }
+}
+
 TEST(Roster, NeighboursAreSplitByMachine) {
   const std::vector<net::Peer> all = members(40);
   const Roster roster(all[0], Members(all));
