@@ -91,6 +91,7 @@ struct JobOptions {
   ProgramOptions program;
   std::string key;
   std::string label;
+  std::optional<std::string> rows_file;
   std::string user;
   uint64_t memory_bytes = 0;
   double seconds = 0;

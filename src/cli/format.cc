@@ -10,6 +10,7 @@
 #include "cli/streams.h"
 #include "store/client.h"
 #include "store/encoding.h"
+#include "store/row_ids.h"
 #include "syntax/characters.h"
 
 namespace lazuli::cli {
@@ -18,8 +19,6 @@ namespace {
 constexpr size_t kShortIdDigits = 16;
 // A shorter job's time is mostly that of starting and saving it.
 constexpr double kShortestRatedSeconds = 0.02;
-
-Json text_or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
 
 Json stats_json(const store::Stats& stats) {
   Json json{{"compile_seconds", stats.compile_seconds()},
@@ -54,6 +53,7 @@ std::string id_of(const store::JobStatus& status) { return Hash::from_bytes(stat
 std::string command_of(const store::JobStatus& status) {
   std::string command = status.main_file();
   for (const std::string& argument : status.arguments()) command += " " + argument;
+  if (status.has_rows()) command += fmt::format(" (a sweep of {})", status.rows().total());
   return command;
 }
 
@@ -68,8 +68,29 @@ std::string costs_of(const store::SearchSoFar& search) {
   return text;
 }
 
+uint32_t queued_in(const store::RowCounts& rows) {
+  return rows.total() -
+         std::min(rows.total(), rows.running() + rows.saved() + rows.failed() + rows.cancelled());
+}
+
+Json rows_json(const store::RowCounts& rows) {
+  return {{"total", rows.total()}, {"queued", queued_in(rows)}, {"running", rows.running()},
+          {"saved", rows.saved()}, {"failed", rows.failed()},   {"cancelled", rows.cancelled()}};
+}
+
+std::string rows_text(const store::RowCounts& rows) {
+  std::string text = fmt::format("{} of {} saved", rows.saved(), count_of(rows.total(), "row"));
+  for (const auto& [count, state] :
+       {std::pair(rows.failed(), "failed"), std::pair(rows.cancelled(), "cancelled"),
+        std::pair(rows.running(), "running")}) {
+    if (count > 0) text += fmt::format(", {} {}", count, state);
+  }
+  return text;
+}
+
 std::string progress_of(const store::JobStatus& status) {
   const store::Progress& progress = status.progress();
+  if (status.has_rows() && status.state() == store::RUNNING) return rows_text(status.rows());
   if (status.state() != store::RUNNING) {
     if (progress.awaits_nodes()) return "queued, out of memory until the nodes that are away return";
     if (progress.jobs_ahead() == 0) return "queued, until a node has room";
@@ -95,13 +116,18 @@ std::string progress_of(const store::JobStatus& status) {
 
 }  // namespace
 
+Json text_or_null(std::string_view text) { return text.empty() ? Json() : Json(text); }
+
 std::string json_text(const Json& value, int indent) {
   // JSON itself has only the first 32 control characters escaped.
-  std::vector<std::pair<std::string, std::string>> escapes;
-  for (char32_t code = 0x7f; syntax::is_control(code); ++code)
-    syntax::append_utf8(escapes.emplace_back("", fmt::format("\\u{:04x}", static_cast<uint32_t>(code))).first,
-                        code);
-  return absl::StrReplaceAll(value.dump(indent, ' ', false, Json::error_handler_t::replace), escapes);
+  static const auto kEscapes = [] {
+    std::vector<std::pair<std::string, std::string>> escapes;
+    for (char32_t code = 0x7f; syntax::is_control(code); ++code)
+      syntax::append_utf8(
+          escapes.emplace_back("", fmt::format("\\u{:04x}", static_cast<uint32_t>(code))).first, code);
+    return escapes;
+  }();
+  return absl::StrReplaceAll(value.dump(indent, ' ', false, Json::error_handler_t::replace), kEscapes);
 }
 
 void print_json(const Json& value) { print(json_text(value, 2) + '\n'); }
@@ -158,6 +184,7 @@ Json status_json(const store::JobStatus& status) {
   for (const store::DataVersion& used : status.data()) data[used.name()] = used.version();
   const store::Progress& progress = status.progress();
   const store::SearchSoFar& search = status.stats().search();
+  const Hash id = Hash::from_bytes(status.id());
   return {{"id", id_of(status)},
           {"user", status.user()},
           {"key", text_or_null(status.key())},
@@ -165,7 +192,11 @@ Json status_json(const store::JobStatus& status) {
           {"state", store::state_name(status.state())},
           {"root", text_or_null(status.root())},
           {"error", text_or_null(status.error())},
+          {"failure_kind", text_or_null(store::failure_kind(status))},
           {"cluster_failure", status.cluster_failure()},
+          {"rows", status.has_rows() ? rows_json(status.rows()) : Json()},
+          {"sweep", store::is_row(id) ? Json(store::submission_of(id).hex()) : Json()},
+          {"row", store::is_row(id) ? Json(store::row_number(id)) : Json()},
           {"file", status.main_file()},
           {"arguments", std::vector<std::string>(status.arguments().begin(), status.arguments().end())},
           {"submitted_unix_ms", status.submitted_unix_ms()},
@@ -201,6 +232,8 @@ Table status_table(const store::JobStatus& status) {
   if (!status.key().empty()) rows.push_back({"key", status.key()});
   if (!status.label().empty()) rows.push_back({"label", status.label()});
   if (!store::is_finished(status.state())) rows.push_back({"progress", progress_of(status)});
+  if (store::is_finished(status.state()) && status.has_rows())
+    rows.push_back({"rows", rows_text(status.rows())});
   const store::SearchSoFar& search = status.stats().search();
   if (store::is_finished(status.state()) && status.stats().has_search())
     rows.push_back({"search", costs_of(search)});
@@ -213,7 +246,10 @@ Table status_table(const store::JobStatus& status) {
   for (const store::DataVersion& data : status.data())
     rows.push_back({"data", fmt::format("{}={}", data.name(), data.version())});
   const Json stats = stats_json(status.stats());
-  for (const auto& [name, value] : stats.items()) rows.push_back({name, format_counter(name, value)});
+  for (const auto& [name, value] : stats.items()) {
+    if (!status.has_rows() || name == "compile_seconds" || name == "cpu_seconds")
+      rows.push_back({name, format_counter(name, value)});
+  }
   for (const std::string& note : status.stats().notes()) rows.push_back({"note", note});
   return rows;
 }
@@ -240,7 +276,8 @@ Table jobs_table(const std::vector<store::JobStatus>& jobs) {
   for (const store::JobStatus& job : jobs) {
     rows.push_back(
         {id_of(job).substr(0, kShortIdDigits), job.user(), std::string(store::state_name(job.state())),
-         format_date(job.submitted_unix_ms()), format_seconds(job.stats().run_seconds()),
+         format_date(job.submitted_unix_ms()),
+         job.has_rows() ? "-" : format_seconds(job.stats().run_seconds()),
          format_bytes(job.input_bytes() + std::max(job.result_bytes(), job.progress().result_bytes())),
          command_of(job)});
   }
@@ -264,6 +301,11 @@ std::string job_line(const store::JobStatus& status) {
 
 std::string summary(const store::JobStatus& status) {
   const store::Stats& stats = status.stats();
+  if (status.has_rows()) {
+    return fmt::format("Compiled in {}. {}, in {} of processor time.\n",
+                       format_seconds(stats.compile_seconds()), rows_text(status.rows()),
+                       format_seconds(stats.cpu_seconds()));
+  }
   std::string text = fmt::format("Compiled in {}, ran in {} on {}", format_seconds(stats.compile_seconds()),
                                  format_seconds(stats.run_seconds()), count_of(stats.nodes_used(), "node"));
   if (const double threads = store::counter(stats, "threads_used");

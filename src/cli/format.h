@@ -25,6 +25,7 @@ std::string format_date(uint64_t unix_ms);
 // and bytes that are not UTF-8.
 std::string printable(std::string_view text, std::string_view allowed = {});
 inline std::string printable_lines(std::string_view text) { return printable(text, "\n\t"); }
+Json text_or_null(std::string_view text);
 // With every control character escaped. An indent of -1 gives one line.
 std::string json_text(const Json& value, int indent);
 

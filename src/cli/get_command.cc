@@ -13,6 +13,7 @@
 #include "cli/exit.h"
 #include "cli/format.h"
 #include "cli/job_names.h"
+#include "cli/rows_file.h"
 #include "cli/run_script.h"
 #include "cli/streams.h"
 #include "store/encoding.h"
@@ -98,6 +99,13 @@ void get_job(store::Client& client, const Hash& id, const fs::path& folder) {
       if (lacking == 0) parts.pop_front();
     }
   });
+  if (job.has_rows()) {
+    std::string lines;
+    client.rows(id, [&](const store::JobStatus& row, std::string_view /*output*/) {
+      lines += line_of(row.arguments());
+    });
+    files.rows = delivery.add("rows", lines);
+  }
   delivery.append(kScript, run_script(id, job, files));
   delivery.finish(kScript);
   tell("{} runs the job again.\n", (folder / kScript).string());

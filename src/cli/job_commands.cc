@@ -1,12 +1,14 @@
 // lazuli submit, result, watch, status, jobs, cancel, trace, delete, prune
 #include <absl/strings/ascii.h>
 #include <algorithm>
+#include <climits>
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
 #include "cli/exit.h"
 #include "cli/format.h"
 #include "cli/job_names.h"
+#include "cli/result_lines.h"
 #include "cli/status_line.h"
 #include "cli/streams.h"
 #include "store/client.h"
@@ -34,6 +36,7 @@ struct ListOptions {
   std::optional<std::string> label;
   std::vector<std::string> states;
   std::optional<std::string> user;
+  size_t last = 0;
   bool ids = false;
   bool json = false;
 };
@@ -65,6 +68,7 @@ auto printer_for(store::Client& client, const Hash& job, const Query& query) {
 
 void result(store::Client& client, const Hash& job, const Query& query) {
   if (query.wait) client.wait(job);
+  if (query.json) return print_result_lines(client, job);
   client.result(job, printer_for(client, job, query));
 }
 
@@ -109,18 +113,25 @@ void trace(store::Client& client, const Hash& job, const Query& query) {
 }
 
 void print_log(store::Client& client, const Hash& job, const Query& query) {
+  store::require_single(job);
   printer_for(client, job, query)(client.status(job).stats().log());
 }
 
 void remove_job(store::Client& client, const Hash& job, const Query& /*query*/) { client.remove(job); }
 
+std::map<std::string, store::JobState> states_by_name() {
+  std::map<std::string, store::JobState> states;
+  for (int number = store::JobState_MIN; number <= store::JobState_MAX; ++number) {
+    const auto state = static_cast<store::JobState>(number);
+    states.emplace(store::state_name(state), state);
+  }
+  return states;
+}
+
 void list(const ListOptions& query) {
-  store::JobList found = store::Client(query.cluster.load()).list();
-  std::erase_if(found.jobs, [&](const store::JobStatus& job) {
-    return query.label.value_or(job.label()) != job.label() ||
-           query.user.value_or(job.user()) != job.user() ||
-           (!query.states.empty() && std::ranges::count(query.states, store::state_name(job.state())) == 0);
-  });
+  store::JobFilter filter{.user = query.user, .label = query.label, .last = query.last};
+  for (const std::string& name : query.states) filter.states.push_back(states_by_name().at(name));
+  const store::JobList found = store::Client(query.cluster.load()).list(filter);
   if (query.ids) {
     for (const store::JobStatus& job : found.jobs) print(Hash::from_bytes(job.id()).hex() + '\n');
   } else if (query.json) {
@@ -215,13 +226,17 @@ void tell_of_repeat(store::Client& client, const Hash& job, bool quiet) {
 void add_job_commands(CLI::App& app, const Arguments& arguments) {
   const Command<SubmitOptions> submitting(
       app, "submit", "Start a job, and print its id once a majority of replicas has stored it",
-      "  job=$(lazuli submit Queens.hs -- 16)\n  lazuli submit --id tuesday Solve.hs < problem.cnf",
+      "  job=$(lazuli submit Queens.hs -- 16)\n  lazuli submit --id tuesday Solve.hs < problem.cnf\n"
+      "  sweep=$(lazuli submit --each cubes.txt --time-limit 60 Solve.hs)",
       [&arguments](const SubmitOptions& options) { submit(options, arguments); });
   submitting.options->job.add_to(submitting.parser);
   submitting.options->cluster.add_to(submitting.parser);
 
-  const auto reading = about(Jobs::kOne, app, "result", "Print a job's saved result, whole or not at all",
-                             "  lazuli result --wait $job > answer.txt", result);
+  const auto reading = about(
+      Jobs::kOne, app, "result", "Print a job's saved result, whole or not at all",
+      "  lazuli result --wait $job > answer.txt\n  lazuli result --wait --json $sweep > rows.jsonl", result);
+  reading.parser.add_flag("--json", reading.options->json,
+                          "Print a line of JSON for each row of a sweep, saved or not");
   reading.parser.add_flag("--wait", reading.options->wait, "Wait for the job to finish");
 
   about(Jobs::kOne, app, "watch", "Preview a job's output so far, and follow it", "  lazuli watch $job",
@@ -232,17 +247,20 @@ void add_job_commands(CLI::App& app, const Arguments& arguments) {
   asking.parser.add_flag("--json", asking.options->json, "Print JSON");
   asking.parser.add_flag("--wait", asking.options->wait, "Wait for the job to finish");
 
-  const Command<ListOptions> listing(app, "jobs", "List your jobs, oldest first",
-                                     "  lazuli jobs --json\n  lazuli jobs --label sweep --state failed",
-                                     list);
+  const Command<ListOptions> listing(
+      app, "jobs", "List your jobs, oldest first",
+      "  lazuli jobs --last 20\n  lazuli jobs --json --label trial --state failed", list);
   listing.parser.add_option("--label", listing.options->label, "Only jobs with this label")
       ->type_name("TEXT");
   listing.parser.add_option("--state", listing.options->states, "Only jobs in one of these states")
       ->type_name("STATE,...")
       ->delimiter(',')
       ->allow_extra_args(false)
-      ->check(CLI::IsMember({"queued", "running", "saved", "failed", "cancelled"}));
+      ->check(CLI::IsMember(states_by_name()));
   listing.parser.add_option("--user", listing.options->user, "Only this user's jobs")->type_name("NAME");
+  listing.parser.add_option("--last", listing.options->last, "Only the newest N of those")
+      ->type_name("N")
+      ->check(CLI::Range(1, INT_MAX).description(""));
   CLI::Option* ids = listing.parser.add_flag("--ids", listing.options->ids, "Print only ids, one a line");
   listing.parser.add_flag("--json", listing.options->json, "Print JSON")->excludes(ids);
   listing.options->cluster.add_to(listing.parser);

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
 
@@ -9,6 +10,7 @@
 #include "cli/format.h"
 #include "store/encoding.h"
 #include "store/repeats.h"
+#include "store/row_ids.h"
 
 namespace lazuli::cli {
 namespace {
@@ -67,6 +69,22 @@ std::optional<Hash> find_forerunner(store::Client& client, const std::string& na
   return found.size() == 1 ? std::optional(*found.begin()) : std::nullopt;
 }
 
+// For SWEEP:N.
+std::optional<Hash> find_row(store::Client& client, const std::string& name) {
+  const size_t colon = name.rfind(':');
+  if (colon == std::string::npos) return std::nullopt;
+  const std::string digits = name.substr(colon + 1);
+  if (digits.empty() || !std::ranges::all_of(digits, absl::ascii_isdigit)) return std::nullopt;
+  const std::optional<Hash> sweep = find_job(client, name.substr(0, colon));
+  if (!sweep) return std::nullopt;
+  if (!store::is_sweep(*sweep)) throw Error("job {} is no sweep, and has no rows", sweep->hex());
+  const uint32_t rows = client.status(*sweep).rows().total();
+  uint32_t number = 0;
+  if (!absl::SimpleAtoi(digits, &number) || number == 0 || number > rows)
+    throw Error("sweep {} has no row {}: its rows are 1 to {}", sweep->hex(), digits, rows);
+  return store::row_id(*sweep, number);
+}
+
 }  // namespace
 
 std::optional<Hash> find_job(store::Client& client, const std::string& name) {
@@ -77,8 +95,9 @@ std::optional<Hash> find_job(store::Client& client, const std::string& name) {
       list.users_of_deleted.contains(std::string(store::kOperator)))
     std::erase_if(list.jobs, is_of_a_user);
   // A deleted job's key is still a key.
-  if (!list.jobs.empty() || !list.users_of_deleted.empty() || !is_start_of_id(name))
+  if (!list.jobs.empty() || !list.users_of_deleted.empty())
     return only_one(list.jobs, "have the key " + name);
+  if (!is_start_of_id(name)) return find_row(client, name);
   const bool may_be_key = list.has_forgotten_keys && name.size() < kShortestSurePrefix;
   const std::string digits = absl::AsciiStrToLower(name);
   list = list_all(client, {.id_prefix = absl::HexStringToBytes(digits.substr(0, digits.size() / 2 * 2))});

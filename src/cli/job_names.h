@@ -1,4 +1,5 @@
 // How a command line names a job: by its id, by its --id key, or by a start of its id that no other job has.
+// Any of those names a row of a sweep if a colon and the row's number follow, unless the whole is a key.
 #pragma once
 
 #include <functional>
@@ -9,7 +10,7 @@
 
 namespace lazuli::cli {
 
-inline constexpr const char* kJobHelp = "The job's id, the start of it, or its --id key";
+inline constexpr const char* kJobHelp = "The job's id, the start of it, or its --id key. SWEEP:N is a row";
 
 // Throws ExitError if the name fits several jobs, or if the store cannot tell.
 std::optional<Hash> find_job(store::Client& client, const std::string& name);

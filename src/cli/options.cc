@@ -9,6 +9,7 @@
 #include "cli/commands.h"
 #include "cli/exit.h"
 #include "cli/local_cluster.h"
+#include "cli/rows_file.h"
 #include "cli/sources.h"
 #include "cli/streams.h"
 #include "machine/input.h"
@@ -151,6 +152,11 @@ store::Versions ProgramOptions::versions() const {
 
 void JobOptions::add_to(CLI::App& parser) {
   program.add_to(parser);
+  parser
+      .add_option("--each", rows_file,
+                  "A sweep: one run for each line of this file, whose words follow the other arguments")
+      ->type_name("ROWS")
+      ->take_last();
   parser.add_option("--id", key, "The same KEY, program and input name the same job")
       ->type_name("KEY")
       ->take_last();
@@ -195,6 +201,7 @@ store::Submission JobOptions::submission(const Arguments& arguments) const {
       return size;
     };
   }
+  if (rows_file) submission.rows = read_rows(*rows_file);
   submission.data = program.data_versions();
   submission.limits.set_memory_bytes(memory_bytes);
   submission.limits.set_seconds(seconds);

@@ -31,6 +31,7 @@ std::vector<std::pair<std::string, double>> parts_of(const store::Stats& stats) 
 void profile(const ProfileOptions& options) {
   store::Client client(options.cluster.load());
   with_job(client, options.job, [&](const Hash& job) {
+    store::require_single(job);
     const auto parts = parts_of(client.status(job).stats());
     double total = 0;
     for (const auto& [name, time] : parts) total += time;

@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/exit.h"
 #include "cli/format.h"
+#include "cli/result_lines.h"
 #include "cli/status_line.h"
 #include "cli/streams.h"
 #include "cli/temporary_cluster.h"
@@ -118,8 +119,12 @@ void run(const RunOptions& options, const Arguments& arguments) {
     trace_code = report(fmt::format("no timeline was written: {}", error.what()), kFailed);
   }
   try {
-    store::require_saved(status);
-    client.result(job, print);
+    if (status.has_rows()) {
+      print_result_lines(client, job);
+    } else {
+      store::require_saved(status);
+      client.result(job, print);
+    }
   } catch (const store::StoreError& error) {
     rethrow_after_submitting(error, job, client.receipt().repeat_key);
   }
@@ -141,7 +146,8 @@ void add_run_command(CLI::App& app, const Arguments& arguments) {
   options->job.add_to(parser);
   options->cluster.add_to(parser);
   parser.add_option("--trace", options->trace_file, "Also write the job's timeline, for Perfetto")
-      ->type_name("FILE");
+      ->type_name("FILE")
+      ->excludes("--each");
   parser.add_flag("-q,--quiet", options->quiet, "Show neither progress nor the speedup");
   options->layout.add_to(parser);
   options->server.add_memory_to(parser);

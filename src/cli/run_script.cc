@@ -76,6 +76,7 @@ std::string run_script(const Hash& id, const store::JobRecord& job, const JobFil
   }
   for (const auto& [name, path] : files.kernels)
     command += fmt::format(" {}{}", shell_word("--kernel=" + name + "="), script_path(path));
+  if (job.has_rows()) command += " --each " + script_path(files.rows);
   command += R"( "$@" )" + script_path(files.main);
   if (!job.arguments().empty()) command += " --";
   for (const std::string& argument : job.arguments()) command += " " + shell_word(argument);

@@ -17,6 +17,7 @@ struct JobFiles {
   std::vector<std::filesystem::path> attached;
   std::vector<std::filesystem::path> data;
   std::vector<std::pair<std::string, std::filesystem::path>> kernels;  // With their names.
+  std::filesystem::path rows;                                          // Of a sweep.
 };
 
 // It attaches each file under the name that the program knows, wherever it had to be written.

@@ -96,8 +96,8 @@ class Copier {
     if (!std::ranges::all_of(reply.records(), is_intact)) unavailable("a record was damaged on its way");
     transact_([&](Table& table) {
       for (const Record& record : reply.records()) {
-        if (merge_into(table, record) && kind_of(record.key()) == Kind::kTombstone)
-          table.erase(key_of(Kind::kChunk, folder_of(record.key())));
+        if (!merge_into(table, record) || kind_of(record.key()) != Kind::kTombstone) continue;
+        for (const Kind kind : kBuriedKinds) table.erase(prefix_with_rows(kind, folder_of(record.key())));
       }
     });
   }

@@ -2,60 +2,17 @@
 
 #include <algorithm>
 #include <atomic>
-#include <cstdio>
 
-#include "base/descriptor.h"
 #include "net/socket_transport.h"
 #include "store/encoding.h"
 #include "store/limits.h"
 #include "store/records/backup_file.h"
+#include "store/row_ids.h"
 #include "store/session.h"
+#include "store/spool.h"
 
 namespace lazuli::store {
 namespace {
-
-constexpr size_t kMaxSpoolMemoryBytes = size_t{16} << 20;
-
-// Holds a result until all of it has come: the start in memory, and the rest in a file that has no name.
-class Spool {
- public:
-  void append(std::string_view bytes) {
-    if (!file_ && start_.size() + bytes.size() <= kMaxSpoolMemoryBytes) {
-      start_.append(bytes);
-      return;
-    }
-    if (!file_) open();
-    if (std::fwrite(bytes.data(), 1, bytes.size(), file_.get()) != bytes.size()) fail();
-  }
-
-  void replay(const Client::Sink& sink) {
-    if (file_ && std::fseek(file_.get(), 0, SEEK_SET) != 0) fail();
-    sink(start_);
-    if (!file_) return;
-    std::string buffer(kChunkBytes, '\0');
-    while (const size_t size = std::fread(buffer.data(), 1, buffer.size(), file_.get())) {
-      sink(std::string_view(buffer).substr(0, size));
-    }
-    if (std::ferror(file_.get()) != 0) fail();
-  }
-
- private:
-  void open() {
-    std::string path = std::filesystem::temp_directory_path() / "lazuli-result-XXXXXX";
-    const int descriptor = mkstemp(path.data());
-    if (descriptor < 0) fail();
-    std::filesystem::remove(path);
-    file_.reset(fdopen(descriptor, "w+"));
-    if (!file_) fail();
-  }
-  [[noreturn]] static void fail() {
-    throw Error("cannot hold the result in a temporary file (set TMPDIR to choose where): {}",
-                system_reason());
-  }
-
-  std::string start_;
-  std::unique_ptr<FILE, decltype(&std::fclose)> file_{nullptr, &std::fclose};
-};
 
 Hash random_hash() { return Hash{net::Credential::generate().key}; }
 
@@ -64,6 +21,21 @@ Hash random_hash() { return Hash{net::Credential::generate().key}; }
 std::string_view state_name(JobState state) {
   constexpr std::array<std::string_view, 5> kNames = {"queued", "running", "saved", "failed", "cancelled"};
   return kNames.at(state);
+}
+
+// Outcomes are kept for years, and have only ever told these apart by their texts. No program writes those.
+std::string_view failure_kind(const JobStatus& status) {
+  if (status.state() != FAILED) return {};
+  if (!status.cluster_failure()) return "error";
+  const std::string& error = status.error();
+  if (error.starts_with(kOutOfTimeMessage)) return "time";
+  if (error.starts_with(kOutOfProcessorTimeMessage)) return "cpu";
+  if (error.starts_with(kOutOfMemoryMessage)) return "memory";
+  return error.starts_with(kOutOfDiskMessage) || error.starts_with(kLargeResultMessage) ? "quota" : "cluster";
+}
+
+void require_single(const Hash& job) {
+  if (is_sweep(job)) reject("job {} is a sweep: name one of its rows, as SWEEP:N", job.hex());
 }
 
 void require_saved(const JobStatus& status) {
@@ -169,6 +141,8 @@ void Client::result(const Hash& job, const Sink& sink) {
   impl_->run(impl_->session().result(job, [&](std::string_view bytes) { spool.append(bytes); }));
   spool.replay(sink);
 }
+
+void Client::rows(const Hash& sweep, const RowSink& sink) { impl_->run(impl_->session().rows(sweep, sink)); }
 
 JobStatus Client::watch(const Hash& job, const Sink& sink, const Observer& observer) {
   return impl_->run(impl_->session().watch(job, sink, observer));
@@ -277,21 +251,11 @@ NodeList Client::nodes() {
 }
 
 Usage Client::usage(GetUsage::Jobs jobs) {
-  Usage sums;
   Request request;
   request.mutable_get_usage()->set_jobs(jobs);
-  for (bool more = true; more;) {
-    const Reply page = impl_->ask(request);
-    for (const auto& [user, part] : page.usage().users()) {
-      Usage::Account& account = (*sums.mutable_users())[user];
-      account.set_jobs(account.jobs() + part.jobs());
-      account.set_cpu_seconds(account.cpu_seconds() + part.cpu_seconds());
-    }
-    sums.mutable_unfinished()->MergeFrom(page.usage().unfinished());
-    if (page.incomplete()) sums.set_is_incomplete(true);
-    request.mutable_get_usage()->set_after(page.next_page());
-    more = page.more();
-  }
+  const Reply reply = impl_->ask(request);
+  Usage sums = reply.usage();
+  sums.set_is_incomplete(reply.incomplete());
   std::ranges::sort(*sums.mutable_unfinished(), {}, &JobStatus::submitted_unix_ms);
   return sums;
 }

@@ -40,6 +40,11 @@ struct Receipt {
 struct JobFilter {
   std::string id_prefix;  // In bytes.
   std::string key;
+  // The rest is only for when those two are empty.
+  std::optional<std::string> user;
+  std::optional<std::string> label;
+  std::vector<JobState> states;
+  size_t last = 0;  // Only so many of the newest, unless it is 0.
 };
 
 struct NodeList {
@@ -63,12 +68,19 @@ struct JobList {
 // "queued", "running", "saved", "failed" or "cancelled".
 std::string_view state_name(JobState state);
 
+// "error", "time", "cpu", "memory", "quota" or "cluster". Empty unless the job has failed.
+std::string_view failure_kind(const JobStatus& status);
+
+// Throws StoreError (kRejected) if the id is a sweep's.
+void require_single(const Hash& job);
 // Throws StoreError (kRejected), with the job's error or its state, unless it is saved.
 void require_saved(const JobStatus& status);
 
 class Client {
  public:
   using Sink = std::function<void(std::string_view)>;
+  // A row's status has only its id, its own words as `arguments`, its state and its error.
+  using RowSink = std::function<void(const JobStatus& row, std::string_view output)>;
   using Observer = std::function<void(const JobStatus&)>;
 
   explicit Client(const net::ClusterConfig& config);
@@ -89,6 +101,8 @@ class Client {
   // Calls `sink` only once all of the result has been fetched and checked. Throws kRejected, with the job's
   // error, unless it is saved. After wait(), a short result needs no further request.
   void result(const Hash& job, const Sink& sink);
+  // Gives a sweep's rows in order, each as it is now, with its whole result if it is saved.
+  void rows(const Hash& sweep, const RowSink& sink);
   // Like wait(), but also gives `sink` the job's output so far, and then as it comes.
   JobStatus watch(const Hash& job, const Sink& sink, const Observer& observer);
   // What was submitted, with the whole program.

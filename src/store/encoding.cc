@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "store/limits.h"
+#include "store/rows.h"
 #include "store/store_error.h"
 
 namespace lazuli::store {
@@ -84,18 +85,25 @@ Hash program_hash(const Program& program) {
 }
 
 Hash job_id(std::string_view user, const Commit& commit) {
-  if (commit.origin().empty()) return content_of(user, commit);
+  const auto marked = [&](const Hash& hash) { return commit.has_rows() ? sweep_id(hash) : hash; };
+  if (commit.origin().empty()) return marked(content_of(user, commit));
   ByteWriter out;
   // No other id is the hash of bytes that begin so, since a user's name is never empty.
   out.sized("");
   out.sized(user);
   out.sized(commit.key());
   out.sized(commit.origin());
-  return Hash::of(out.view());
+  return marked(Hash::of(out.view()));
 }
 
 Hash content_of(std::string_view user, const Commit& commit) {
   ByteWriter out;
+  if (commit.has_rows()) {
+    // As in job_id, which has a user's name next.
+    out.sized("");
+    out.sized("");
+    out.sized(commit.rows().SerializeAsString());
+  }
   out.sized(user);
   out.sized(commit.key());
   // File names are left out, so that the same program names the same job from any folder.
@@ -130,6 +138,7 @@ void check_limits(const Commit& commit) {
   check_size("the key has", commit.key().size(), kMaxKeyBytes);
   check_size("the label has", commit.label().size(), kMaxKeyBytes);
   check_shape(commit.input());
+  if (commit.has_rows()) check_shape(commit.rows());
   if (static_cast<size_t>(commit.data_size()) > kMaxDataOfJob)
     refuse("the job has {} names of data, and the limit is {}", commit.data_size(), kMaxDataOfJob);
   if (std::ranges::count(commit.data(), 0U, &DataVersion::version) > 0)

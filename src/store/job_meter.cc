@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "store/store_error.h"
+
 namespace lazuli::store {
 namespace {
 
@@ -31,9 +33,9 @@ void JobMeter::advance(Time now, double cpu_seconds, const Progress& progress, b
 
 std::optional<std::string> JobMeter::excess() const {
   if (limits_.seconds() > 0 && spent_.seconds() >= limits_.seconds())
-    return fmt::format("out of time: the job ran past its limit of {:g} s", limits_.seconds());
+    return fmt::format("{}: the job ran past its limit of {:g} s", kOutOfTimeMessage, limits_.seconds());
   if (limits_.cpu_seconds() > 0 && spent_.cpu_seconds() >= limits_.cpu_seconds()) {
-    return fmt::format("out of processor time: the job used more than its --cpu-limit of {:g} s",
+    return fmt::format("{}: the job used more than its --cpu-limit of {:g} s", kOutOfProcessorTimeMessage,
                        limits_.cpu_seconds());
   }
   return std::nullopt;

@@ -21,6 +21,8 @@ using syntax::kMaxModules;
 inline constexpr size_t kMaxArgumentBytes = size_t{1} << 20;  // All arguments together.
 inline constexpr size_t kMaxKeyBytes = 1024;                  // And of a label.
 inline constexpr uint64_t kMaxInputBytes = uint64_t{4} << 30;
+inline constexpr size_t kMaxRows = 1'000'000;  // Of a sweep.
+inline constexpr size_t kMaxRowsBytes = size_t{64} << 20;
 inline constexpr size_t kMaxDataOfJob = 64;  // Names.
 inline constexpr uint64_t kMaxResultBytes = uint64_t{4} << 30;
 inline constexpr size_t kMaxErrorBytes = size_t{1} << 20;  // A longer message is cut short.

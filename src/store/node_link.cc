@@ -1,16 +1,9 @@
-#include "store/node_link.h"
-
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <cmath>
-#include <map>
 
-#include "store/chunk_writer.h"
-#include "store/encoding.h"
-#include "store/job_meter.h"
-#include "store/membership.h"
-#include "store/witness.h"
+#include "store/node_link_impl.h"
 
 namespace lazuli::store {
 namespace {
@@ -35,98 +28,13 @@ std::string shortened(std::string log) {
   return log;
 }
 
+// Each report repeats the lease, and has the log anyway.
+std::string without_log(Lease lease) {
+  lease.clear_log();
+  return lease.SerializeAsString();
+}
+
 }  // namespace
-
-class NodeLink::Impl {
- public:
-  Impl(net::Transport& transport, std::vector<net::Address> replicas, std::string name, Listener& listener,
-       std::filesystem::path witness_folder)
-      : name_(std::move(name)),
-        listener_(listener),
-        rpc_(transport, executor_),
-        caller_(rpc_, replicas),
-        membership_(
-            rpc_, std::move(replicas), [this] { return measure(); },
-            [this](auto joined, auto left) { listener_.on_members(joined, left, executor_.now()); }),
-        witness_(executor_, caller_, std::move(witness_folder)) {}
-  ~Impl() { executor_.clear(); }
-
- private:
-  friend class NodeLink;
-
-  // Whether a root's counters show yet if it goes back to a snapshot.
-  enum class Source : uint8_t { kListing, kListed, kChosen };
-  struct Root {
-    RootOrder order;
-    Time started;
-    Time reported;
-    JobMeter meter;
-    std::optional<ChunkWriter> result;
-    Stats stats;
-    Progress progress;
-    bool saving = false;
-    std::optional<std::string> last_trace;
-    std::vector<Incoming> wanting_trace;
-    std::string obstacle;
-    Lease earlier;  // What the runs before it have left.
-    Source source = Source::kChosen;
-
-    [[nodiscard]] Request new_request() const {
-      Request request;
-      request.set_root_epoch(order.epoch());
-      return request;
-    }
-  };
-  enum class News : uint8_t { kRunning, kAbandoned, kCrowded };
-  using RootPointer = std::shared_ptr<Root>;
-
-  void on_request(const Incoming& incoming);
-  void run(const net::Peer& replica, const RootOrder& order);
-  static void take_stats(Root& root, const Stats& stats);
-  void stop(const Hash& job, const Attempt& order);
-  void answer_output(const Incoming& incoming);
-  void answer_trace(const Incoming& incoming);
-  void give_trace(Root& root, std::string trace);
-  NodeState measure();
-  [[nodiscard]] RootPointer find(const Hash& job) const;
-  void meter(const Hash& job, Root& root);
-  void abandon(const Hash& job, News news);
-  [[nodiscard]] RootPointer running(const Hash& job) const;
-  [[nodiscard]] Stats totals(const Root& root) const;
-  void report(const Hash& job, Root& root, News news);
-  Task<> keep_reporting(Hash job, std::weak_ptr<Root> weak_root);
-  void conclude(const Hash& job, Outcome::Kind kind, std::string_view error, const Stats& stats,
-                std::string trace);
-  Task<> deliver(Hash job, RootPointer root, Outcome outcome);
-  Task<> store_outcome(const Hash& job, Root& root, Outcome outcome);
-  Task<> find_gone_data(Request request, std::function<void(const std::vector<Hash>&)> done);
-  Task<> leave_remains(Hash job, RootPointer root);
-  Task<> store_remains(const Hash& job, const Root& root, Attempt remains);
-  [[nodiscard]] bool is_awaited(const Hash& job) const;
-  std::shared_ptr<void> begin_wait(const Hash& job);
-  Task<> fetch(Hash job, Request request, std::function<void(std::optional<std::vector<std::string>>)> done);
-
-  Task<> commit_snapshot(Hash job, RootPointer root, SnapshotSlot slot,
-                         std::function<void(std::string)> done);
-  Task<> ask_about_snapshots(Request request, Duration patience,
-                             std::function<void(const Reply&, std::string)> done);
-  Task<> if_snapshots_are_unused(Hash job, std::function<void()> act);
-
-  const std::string name_;
-  Listener& listener_;
-  Executor executor_;
-  Rpc rpc_;
-  ReplicaCaller caller_;
-  Membership membership_;
-  std::map<Hash, RootPointer> roots_;
-  std::map<Hash, RootPointer> ended_;   // Until their remains are stored.
-  std::multimap<Hash, Time> fetching_;  // By job, since when.
-  Witness witness_;
-  Time measured_at_;
-  Duration busy_at_measure_{};
-  size_t deliveries_ = 0;
-  bool leaving_ = false;
-};
 
 void NodeLink::Impl::on_request(const Incoming& incoming) {
   const Request& request = incoming.request;
@@ -152,9 +60,11 @@ void NodeLink::Impl::on_request(const Incoming& incoming) {
     answer_trace(incoming);
   } else if (request.has_stop_root()) {
     const Hash job = Hash::from_bytes(request.stop_root().job());
-    const RootPointer root = running(job);
-    if (root && request.root_epoch() != 0 && request.root_epoch() != root->order.epoch()) return;
-    if (root && root->order.attempt() <= request.stop_root().attempt()) stop(job, request.stop_root());
+    const RootPointer root = find(job);
+    if (!root || root->order.attempt() > request.stop_root().attempt()) return;
+    if (request.root_epoch() != 0 && request.root_epoch() != root->order.epoch()) return;
+    if (root->batch) close(*root->batch);
+    if (running(job)) stop(job, request.stop_root());
   }
 }
 
@@ -211,10 +121,6 @@ NodeState NodeLink::Impl::measure() {
 void NodeLink::Impl::run(const net::Peer& replica, const RootOrder& order) {
   const Hash job = Hash::from_bytes(order.job());
   caller_.use(replica.address);
-  const auto earlier = decode<Lease>(order.lease());
-  // Each report repeats the lease, and has the log anyway.
-  Lease lease = earlier;
-  lease.clear_log();
   // In another epoch, the id may have named other code or data.
   if (roots_.contains(job) && roots_.at(job)->order.epoch() != order.epoch()) {
     if (running(job)) stop(job, {});
@@ -225,14 +131,25 @@ void NodeLink::Impl::run(const net::Peer& replica, const RootOrder& order) {
     RootOrder& current = found->second->order;
     if (order.attempt() > current.attempt()) {
       current.set_attempt(order.attempt());
-      current.set_lease(lease.SerializeAsString());
+      current.set_lease(without_log(decode<Lease>(order.lease())));
+      // It is no follower any more.
+      if (found->second->batch) close(*found->second->batch);
     }
     return;
   }
+  const RootPointer root = add_root(order);
+  if (order.has_followers()) return executor_.spawn(run_batch(root, order));
+  listener_.run_root(order, executor_.now());
+}
+
+NodeLink::Impl::RootPointer NodeLink::Impl::add_root(const RootOrder& order) {
+  const Hash job = Hash::from_bytes(order.job());
+  const auto earlier = decode<Lease>(order.lease());
   const Time now = executor_.now();
-  const RootPointer root = roots_[job] = std::make_shared<Root>(order, now, now, JobMeter(order, now));
+  RootPointer root = roots_[job] = std::make_shared<Root>(order, now, now, JobMeter(order, now));
   root->order.clear_executable();
-  root->order.set_lease(lease.SerializeAsString());
+  root->order.clear_followers();
+  root->order.set_lease(without_log(earlier));
   root->earlier = earlier;
   root->earlier.set_log(shortened(earlier.log()));
   root->result.emplace(executor_, caller_, ChunkWriter::Stream::kResult, order.job(), ReplicaCaller::kForever,
@@ -241,11 +158,12 @@ void NodeLink::Impl::run(const net::Peer& replica, const RootOrder& order) {
                        });
   root->result->stamp(order.epoch());
   executor_.spawn(keep_reporting(job, root));
-  listener_.run_root(order, executor_.now());
+  return root;
 }
 
 void NodeLink::Impl::stop(const Hash& job, const Attempt& order) {
   const RootPointer root = roots_.extract(job).mapped();
+  if (root->batch) close(*root->batch);
   if (order.keeps_remains()) {
     root->saving = true;
     ended_[job] = root;
@@ -260,6 +178,7 @@ void NodeLink::Impl::abandon(const Hash& job, News news) {
   const RootPointer root = running(job);
   if (!root) return;
   roots_.erase(job);
+  if (root->batch) close(*std::exchange(root->batch, nullptr));
   give_trace(*root, {});
   report(job, *root, news);
 }
@@ -282,7 +201,8 @@ void NodeLink::Impl::take_stats(Root& root, const Stats& stats) {
 Stats NodeLink::Impl::totals(const Root& root) const {
   Stats stats = root.stats;
   stats.set_compile_seconds(root.order.compile_seconds());
-  stats.set_run_seconds(root.order.earlier_seconds() + seconds(executor_.now() - root.started));
+  stats.set_run_seconds(root.order.earlier_seconds() +
+                        seconds(root.ended.value_or(executor_.now()) - root.started));
   auto& more = *stats.mutable_more();
   if (const double cpu_seconds = cpu_seconds_of_all_runs(root.earlier); cpu_seconds > 0)
     more["earlier_cpu_seconds"] = cpu_seconds;
@@ -320,12 +240,14 @@ Task<> NodeLink::Impl::keep_reporting(Hash job, std::weak_ptr<Root> weak_root) {
 
 void NodeLink::Impl::report(const Hash& job, Root& root, News news) {
   root.reported = executor_.now();
+  if (root.batch && root.is_follower) return;
   Request request = root.new_request();
   Attempt& attempt = *request.mutable_report();
   attempt.set_job(bytes_of(job));
   attempt.set_attempt(root.order.attempt());
   attempt.set_lease(root.order.lease());
   attempt.set_obstacle(root.obstacle);
+  attempt.set_keeps_followers(root.batch != nullptr);
   attempt.set_is_abandoned(news != News::kRunning);
   attempt.set_is_crowded(news == News::kCrowded);
   *attempt.mutable_spent() = root.meter.spent();
@@ -341,11 +263,16 @@ void NodeLink::Impl::conclude(const Hash& job, Outcome::Kind kind, std::string_v
   if (!root) return;
   root->saving = true;
   take_stats(*root, stats);
-  give_trace(*root, std::move(trace));
+  const bool joins_batch = root->batch && !root->batch->ending.ready();
+  give_trace(*root, joins_batch ? std::string() : std::move(trace));
   Outcome outcome;
   outcome.set_kind(kind);
   outcome.set_error(std::string(error.substr(0, kMaxErrorBytes)));
   outcome.set_root(name_);
+  if (joins_batch) {
+    root->ended = executor_.now();
+    return root->batch->ending.set(std::move(outcome));
+  }
   ++deliveries_;
   executor_.spawn(deliver(job, root, std::move(outcome)));
 }
@@ -550,7 +477,7 @@ void NodeLink::write_result(const Hash& job, std::string_view bytes) {
   if (root->result->size_bytes() + bytes.size() <= kMaxResultBytes) return root->result->append(bytes);
   impl_->executor_.after(
       {}, [this, job] { impl_->listener_.stop_root(job, /*has_ended=*/true, impl_->executor_.now()); });
-  fail(job, Blame::kCluster, fmt::format("the result is over the limit of {} GiB", kMaxResultBytes >> 30),
+  fail(job, Blame::kCluster, fmt::format("{} of {} GiB", kLargeResultMessage, kMaxResultBytes >> 30),
        root->stats);
 }
 

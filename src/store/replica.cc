@@ -24,6 +24,7 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
               [this](const Record& record) {
                 dispatcher_.on_stored(record);
                 shares_.on_stored();
+                index_.on_stored();
                 snapshots_.on_stored(record);
               }),
       vetting_(
@@ -50,7 +51,7 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
       users_(executor_, random_, ledger_, merger_, quorum_, dispatcher_, pushes_, data_),
       submissions_(rpc_, peers_, ledger_, merger_, quorum_, {quorum_, executor_, random_}, code_, dispatcher_,
                    modules_, shares_, data_, clock_),
-      jobs_(executor_, ledger_, merger_, quorum_, dispatcher_, shares_, witnesses_) {}
+      jobs_(executor_, ledger_, merger_, quorum_, dispatcher_, shares_, witnesses_, index_) {}
 
 void Replica::on_message(net::Message message, Time now) {
   executor_.set_now(now);
@@ -168,6 +169,8 @@ Task<Reply> Replica::answer_user(const net::Peer& from, const net::Identity& ide
       break;
     case Request::kGetStatus:
       co_return co_await jobs_.status(identity, request.get_status());
+    case Request::kGetRows:
+      co_return co_await jobs_.rows(identity, request.get_rows());
     case Request::kGetResult:
       co_return co_await jobs_.result_chunk(identity, request.get_result());
     case Request::kGetOutput:
@@ -383,6 +386,10 @@ Task<Reply> Replica::answer_when_serving(Request& request) {
     case Request::kSave:
       reply = co_await jobs_.save(request.save());
       ++counters_.outcomes;
+      break;
+    case Request::kSaveRows:
+      co_await jobs_.save_rows(request.save_rows());
+      counters_.outcomes += request.save_rows().saves_size();
       break;
     case Request::kSnapshot:
       co_return co_await snapshots_.answer(request.snapshot());

@@ -75,6 +75,7 @@ class Replica : public net::Process {
   Merger merger_;
   Quorum quorum_;
   DiskShares shares_;
+  JobIndex index_{executor_, ledger_};
   Roster roster_;
   WitnessService witnesses_{executor_, ledger_, quorum_, loss_alarm_};
   CodeService code_;
@@ -85,7 +86,7 @@ class Replica : public net::Process {
   UserService users_;
   SubmitService submissions_;
   JobService jobs_;
-  UsageService usage_{ledger_, merger_, jobs_};
+  UsageService usage_{executor_, ledger_, merger_, index_, jobs_};
   SnapshotService snapshots_{executor_, ledger_, merger_, quorum_, shares_, clock_};
 
   std::map<std::string, size_t> user_requests_;  // In hand, by user.

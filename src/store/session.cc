@@ -8,12 +8,11 @@
 #include "store/encoding.h"
 #include "store/limits.h"
 #include "store/repeats.h"
+#include "store/rows.h"
 
 namespace lazuli::store {
 namespace {
 
-// Long enough for a replica to start again, or for the transport to give up on a silent one.
-constexpr Duration kPatience = 3s;
 // In the middle of a transfer there is more to lose.
 constexpr Duration kTransferPatience = 10s;
 constexpr Duration kWatchInterval = 200ms;
@@ -93,6 +92,8 @@ Task<Hash> Session::submit(Submission submission, std::string user) {
     pin.set_module(module);
     pin.set_version(version);
   }
+  std::vector<std::string> pages;
+  if (!submission.rows.empty()) pages = cut_into_pages(submission.rows, *commit.mutable_rows());
   check_limits(commit);
 
   if (user.empty()) user = submission.user.empty() ? kOperator : submission.user;
@@ -106,11 +107,12 @@ Task<Hash> Session::submit(Submission submission, std::string user) {
   const bool uploads = submission.read_input || !submission.files.empty();
   const bool is_large = commit.program().ByteSizeLong() > kMaxTailBytes;
   // What was uploaded for nothing would count against the user's share of the disks.
-  bool may_have_parts = uploads;
+  bool may_have_parts = uploads || commit.has_rows();
   std::exception_ptr refusal;
   try {
     if (uploads) *commit.mutable_input() = co_await upload(submission, nonce);
-    const bool has_chunks = !commit.input().chunks().empty();
+    co_await upload_pages(std::move(pages), nonce);
+    const bool has_chunks = !commit.input().chunks().empty() || commit.has_rows();
     may_have_parts = has_chunks || is_large;
     co_await choose_origin(user, commit);
     const Hash job = job_id(user, commit);
@@ -185,7 +187,7 @@ Task<Manifest> Session::upload(const Submission& submission, std::string nonce) 
 // A store that cannot be reached at all is reported. Once it has acknowledged a job, or answered a wait for
 // it, any outage is waited out: "unavailable" would then be taken to mean that the job never ran.
 Duration Session::patience_for(const Hash& job, Duration otherwise) const {
-  return followed_ == job ? ReplicaCaller::kForever : otherwise;
+  return follows(job) ? ReplicaCaller::kForever : otherwise;
 }
 
 Task<Reply> Session::get_status(Hash job, bool linger, bool followed) {
@@ -202,7 +204,7 @@ Task<JobStatus> Session::status(Hash job) { co_return (co_await get_status(job, 
 
 Task<JobStatus> Session::wait(Hash job, Client::Observer observer) {
   while (true) {
-    const JobStatus seen = (co_await get_status(job, true, followed_ == job)).jobs(0);
+    const JobStatus seen = (co_await get_status(job, true, follows(job))).jobs(0);
     followed_ = job;
     if (is_finished(seen.state())) co_return seen;
     if (observer) observer(seen);
@@ -214,7 +216,7 @@ Task<> Session::fetch_chunk(Hash job, ChunkWriter::Stream stream, uint64_t index
   request.mutable_get_result()->set_job(bytes_of(job));
   request.mutable_get_result()->set_index(index);
   request.mutable_get_result()->set_of_input(stream == ChunkWriter::Stream::kInput);
-  request.mutable_get_result()->set_followed(followed_ == job);
+  request.mutable_get_result()->set_followed(follows(job));
   return transfer(job, std::move(request), std::move(reply));
 }
 
@@ -227,8 +229,16 @@ Task<> Session::transfer(Hash job, Request request, Future<Reply> reply) {
 }
 
 Task<> Session::result(Hash job, Client::Sink sink) {
+  if (is_sweep(job)) {
+    require_saved((co_await get_status(job, false, follows(job))).jobs(0));
+    const Client::RowSink give_output = [&sink](const JobStatus& row, std::string_view output) {
+      require_saved(row);
+      sink(output);
+    };
+    co_return co_await rows(job, give_output);
+  }
   if (last_saved_.jobs().empty() || last_saved_.jobs(0).id() != job.view()) {
-    const JobStatus seen = (co_await get_status(job, false, followed_ == job)).jobs(0);
+    const JobStatus seen = (co_await get_status(job, false, follows(job))).jobs(0);
     require_saved(seen);
   }
   const Reply saved = std::exchange(last_saved_, {});
@@ -259,11 +269,12 @@ Task<> Session::for_each_chunk(Manifest manifest, std::function<Task<>(int, Futu
 }
 
 Task<JobStatus> Session::watch(Hash job, Client::Sink sink, Client::Observer observer) {
+  require_single(job);
   Request request;
   GetOutput& wanted = *request.mutable_get_output();
   wanted.set_job(bytes_of(job));
   while (true) {
-    wanted.set_followed(followed_ == job);
+    wanted.set_followed(follows(job));
     const Reply reply = co_await caller_.call(request, patience_for(job, kPatience));
     followed_ = job;
     const JobStatus& status = reply.jobs(0);
@@ -281,18 +292,24 @@ Task<JobStatus> Session::watch(Hash job, Client::Sink sink, Client::Observer obs
 }
 
 Task<std::string> Session::trace(Hash job) {
+  require_single(job);
   Request request;
   request.mutable_get_trace()->set_job(bytes_of(job));
-  request.mutable_get_trace()->set_followed(followed_ == job);
+  request.mutable_get_trace()->set_followed(follows(job));
   co_return (co_await caller_.call(std::move(request), kTransferPatience)).data(0);
 }
 
 Task<JobList> Session::list(JobFilter filter) {
   JobList list;
   Request request;
-  request.mutable_list_jobs()->set_id_prefix(filter.id_prefix);
-  request.mutable_list_jobs()->set_key(filter.key);
+  Page& wanted = *request.mutable_list_jobs();
+  wanted.set_id_prefix(filter.id_prefix);
+  wanted.set_key(filter.key);
+  if (filter.user) wanted.set_user(*filter.user);
+  if (filter.label) wanted.set_label(*filter.label);
+  for (const JobState state : filter.states) wanted.add_states(state);
   for (bool more = true; more;) {
+    if (filter.last > 0) wanted.set_most_jobs(filter.last - list.jobs.size());
     Reply page = co_await ask(request);
     // As for any other answer that a replica cannot be sure of: another may be, or this one in a moment.
     for (const Time end = executor_.now() + kPatience;
@@ -306,10 +323,12 @@ Task<JobList> Session::list(JobFilter filter) {
     list.users_of_deleted.insert(page.users_of_deleted().begin(), page.users_of_deleted().end());
     list.ids_of_deleted.insert(page.ids_of_deleted().begin(), page.ids_of_deleted().end());
     if (page.has_forgotten_keys()) list.has_forgotten_keys = true;
-    request.mutable_list_jobs()->set_after(page.next_page());
-    more = page.more();
+    wanted.set_after(page.next_page());
+    more = page.more() && (filter.last == 0 || list.jobs.size() < filter.last);
   }
-  std::ranges::sort(list.jobs, {}, &JobStatus::submitted_unix_ms);
+  std::ranges::sort(list.jobs, {}, [](const JobStatus& job) {
+    return std::pair<uint64_t, std::string_view>(job.submitted_unix_ms(), job.id());
+  });
   co_return list;
 }
 

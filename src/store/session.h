@@ -10,6 +10,7 @@
 #include "store/backup.h"
 #include "store/chunk_writer.h"
 #include "store/client.h"
+#include "store/row_ids.h"
 #include "store/rpc/replica_caller.h"
 
 namespace lazuli::store {
@@ -41,6 +42,7 @@ class Session : public net::Process {
   // Gives each piece, checked, as it comes: the caller holds them back until this returns.
   Task<> result(Hash job, Client::Sink sink);
   Task<> download(Hash job, ChunkWriter::Stream stream, Manifest manifest, Client::Sink sink);
+  Task<> rows(Hash sweep, Client::RowSink sink);
   Task<JobStatus> watch(Hash job, Client::Sink sink, Client::Observer observer);
   Task<std::string> trace(Hash job);
   Task<JobList> list(JobFilter filter = {});
@@ -63,6 +65,9 @@ class Session : public net::Process {
   Task<Reply> ask(Request request);
 
  private:
+  // Long enough for a replica to start again, or for the transport to give up on a silent one.
+  static constexpr Duration kPatience = 3s;
+
   // Makes the choice again and again, until the catalogue has all that it asks for.
   Task<> choose(std::string user, std::function<void(packages::Catalogue&)> choice);
   Task<Prepare> lock(Program program, Versions pins);
@@ -70,6 +75,7 @@ class Session : public net::Process {
   Task<> complete(Push& push);
   Task<> append(ChunkWriter& writer, const Reader& read);
   Task<Manifest> upload(const Submission& submission, std::string nonce);
+  Task<> upload_pages(std::vector<std::string> pages, std::string nonce);
   Task<> discard_upload(std::string nonce);
   Task<> try_briefly(Request request);
   // Gives the commit its data and its whole program. Returns whether that reads its input.
@@ -87,6 +93,10 @@ class Session : public net::Process {
                         Client::Sink sink);
   Task<Manifest> copy_result(Hash job, std::string nonce);
   Task<Reply> get_status(Hash job, bool linger, bool followed);
+  // It, or its sweep.
+  [[nodiscard]] bool follows(const Hash& job) const {
+    return followed_ == job || followed_ == submission_of(job);
+  }
   [[nodiscard]] Duration patience_for(const Hash& job, Duration otherwise) const;
   std::string fresh_name();
 

@@ -39,6 +39,7 @@ Task<DataVersion> Session::put(NewData data) {
 }
 
 Task<Manifest> Session::copy_result(Hash job, std::string nonce) {
+  require_single(job);
   const Reply saved = co_await get_status(job, false, false);
   require_saved(saved.jobs(0));
   const auto copy_chunk = [this, job, nonce](int index, Future<Reply> reply) {

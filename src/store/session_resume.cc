@@ -26,6 +26,7 @@ Task<std::pair<Hash, JobRecord>> Session::find_work(Hash job, Commit resuming) {
 }
 
 Task<Hash> Session::resume(Hash job, JobLimits limits, std::string key) {
+  require_single(job);
   const std::string nonce = fresh_name();
   Request request;
   Commit& commit = *request.mutable_commit();

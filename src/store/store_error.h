@@ -21,6 +21,13 @@ inline constexpr std::string_view kUncertainMessage =
 inline constexpr std::string_view kLostInputMessage = "the store no longer has the job's input";
 inline constexpr std::string_view kLostProgramMessage = "the job's program is no longer in the store";
 
+// The cluster's failures of each kind begin so: see failure_kind.
+inline constexpr std::string_view kOutOfTimeMessage = "out of time";
+inline constexpr std::string_view kOutOfProcessorTimeMessage = "out of processor time";
+inline constexpr std::string_view kOutOfMemoryMessage = "out of memory";
+inline constexpr std::string_view kOutOfDiskMessage = "out of disk";
+inline constexpr std::string_view kLargeResultMessage = "the result is over the limit";
+
 class StoreError : public Error {
  public:
   // The numbers are part of the wire format.

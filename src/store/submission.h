@@ -24,6 +24,7 @@ struct Submission {
   // The main module first, then the user's own modules. Other imports are looked up among pushed modules.
   Program program;
   std::vector<std::string> arguments;
+  std::vector<Row> rows;  // If there are any, it is a sweep.
   // Called only if the compiled program can use its input. Unset means an empty input.
   Reader read_input;
   std::map<std::string, Reader> files;  // By name.

@@ -30,10 +30,13 @@ def old_store(tmp_path, commit):
         replicas.data(number).mkdir()
         with closing(sqlite3.connect(replicas.file(number))) as database:
             database.executescript(dump)
+        if "epoch" in facts:
+            (replicas.data(number) / "store.db.epoch").write_bytes(bytes.fromhex(facts["epoch"]))
     return replicas, ada, facts
 
 
-@pytest.mark.parametrize("commit", ["cb4f119", "c0a3d64", "9238bc0", "80d3484f", "cd8af6dc", "50b750d0", "919a7fb4"])
+@pytest.mark.parametrize("commit", ["cb4f119", "c0a3d64", "9238bc0", "80d3484f", "cd8af6dc", "50b750d0", "919a7fb4",
+                                    "56b48a26"])
 def test_an_old_store_opens_whole(tmp_path, program, commit):
     replicas, ada, facts = old_store(tmp_path, commit)
     held = replicas.records(0)
@@ -48,7 +51,7 @@ def test_an_old_store_opens_whole(tmp_path, program, commit):
             time.sleep(milliseconds / 1000)
             replicas.stop(*ALL, how=signal.SIGKILL)
         replicas.up(*ALL)
-        wait_for(lambda: all(sql(replicas.file(number), "PRAGMA user_version") == [(5,)] for number in ALL),
+        wait_for(lambda: all(sql(replicas.file(number), "PRAGMA user_version") == [(6,)] for number in ALL),
                  "a version that earlier releases refuse")
         replicas.stop(*ALL, how=signal.SIGKILL)
         replicas.up(*ALL)

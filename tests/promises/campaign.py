@@ -23,6 +23,7 @@ from history import History
 from lab import ISOLATE, Lab
 from nemesis import Nemesis
 from recorder import Recorder, add_load_options
+from sweeper import Sweeper
 from tasks import choose_tasks
 from trespasser import Trespasser
 
@@ -46,7 +47,8 @@ def run(options, history):
             recorder.catch_up()
 
     with ThreadPoolExecutor(len(recorders) + 1) as pool:
-        loads = [pool.submit(recorder.work, options.clients, options.seed, Curator(recorder, options.seed).work)
+        loads = [pool.submit(recorder.work, options.clients, options.seed, Curator(recorder, options.seed).work,
+                             Sweeper(recorder, f"{options.seed}-sweeps").work)
                  for recorder in recorders]
         trespasser = Trespasser(lab.operator, recorders[0])
         loads.append(pool.submit(trespasser.work))

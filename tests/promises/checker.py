@@ -360,6 +360,7 @@ def summary(record):
         "trespasses": len(record.of("trespass")),
         "results_read": sum(event.code == 0 for event in record.of(*READING)),
         "not_trivial": len({event.job for event in record.of("submit") if event.job and event.task != TRIVIAL_NAME}),
+        "rows_read": sum(event.code == 0 and ":" in event.key for event in record.of("result")),
         "previews": sum(event.output_bytes > 0 for event in record.of("watch")),
         **{f"{kind}s": sum(event.code == 0 for event in record.of(kind)) for kind in ("get", "put", "resume")},
         **{f"with_{counter}": len({event.job for event in last if event.counters.get(counter)})

@@ -13,6 +13,7 @@ UNKNOWN = 75
 CLIENT = "client"  # As an end of a link.
 STANDSTILL = re.compile(r"(\d{4}-\d\d-\d\dT[\d:.]+Z) .*stands still: (.*)")
 STANDSTILL_SECONDS = 10  # Before a node reports it.
+SWEEP_MARK = b"Sweep".hex()
 LOG_LINES = {"death": r"the worker of job (\w+) crashed with signal", "started": r"starting job (\w{64})"}
 
 
@@ -83,7 +84,8 @@ class History:
 
 
 def read_log(path):
-    text = path.read_text(errors="replace")
+    """A row counts as its sweep, whose id has zeros for the row's number."""
+    text = re.sub(SWEEP_MARK + r"\w{6}\b", SWEEP_MARK + "0" * 6, path.read_text(errors="replace"))
     events = [Event(kind, member=path.stem, job=job) for kind, pattern in LOG_LINES.items()
               for job in re.findall(pattern, text)]
     for stamp, wait in STANDSTILL.findall(text):

@@ -126,7 +126,8 @@ class Recorder:
         job.finished |= self.record("result", [*options, name_of(job)], job).code == 0
 
     def watch(self, job):
-        job.finished |= self.record("watch", [name_of(job)], job).code == 0
+        if not job.task.is_sweep:
+            job.finished |= self.record("watch", [name_of(job)], job).code == 0
 
     def get(self, name, contents, job=None, **sent):
         with tempfile.TemporaryDirectory() as folder:

@@ -61,6 +61,7 @@ class Task:
     right_error: str = ""
     options: tuple = ()
     parts: tuple = ()  # The contents of its attached files, data and pinned modules.
+    is_sweep: bool = False
 
 
 def lines(items):

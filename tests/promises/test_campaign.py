@@ -25,4 +25,4 @@ def run_isolated(script, tmp_path):
 
 def test_the_promises_hold_under_every_kind_of_fault(tmp_path):
     counts = summary(Record(read(run_isolated("campaign.py", tmp_path))))
-    assert counts["saved"] > 0 and counts["without_a_majority"] > 0, "the run tested too little"
+    assert all(counts[name] > 0 for name in ("saved", "without_a_majority", "rows_read")), "the run tested too little"

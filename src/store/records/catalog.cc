@@ -130,10 +130,11 @@ Survey survey(Table& table, bool checks_checksums) {
   // A file whose pages are of different ages can hold a record beside its tombstone.
   for (const Record& tombstone : found.catalog.scan(prefix_of(Kind::kTombstone), "", SIZE_MAX)) {
     for (const Kind kind : kBuriedKinds) {
-      const std::string prefix = key_of(kind, folder_of(tombstone.key()));
+      const Hash folder = folder_of(tombstone.key());
+      const std::string prefix = prefix_with_rows(kind, folder);
       for (const Record& buried : found.catalog.scan(prefix, "", SIZE_MAX)) {
-        if (kind == Kind::kChunk) {
-          found.graves.insert(folder_of(buried.key()));
+        if (lingers(kind, folder)) {
+          found.graves.insert(folder);
         } else {
           found.damaged.push_back(buried.key());
         }

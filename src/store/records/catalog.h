@@ -23,19 +23,20 @@ template <typename Holder>
 bool is_news(Holder& holder, const Record& record) {
   const std::optional<Record> present = holder.summary(record.key());
   if (present) return supersedes(record, *present);
-  return !holder.summary(key_of(Kind::kTombstone, folder_of(record.key())));
+  return !holder.summary(tombstone_key(folder_of(record.key())));
 }
 
 // The store's one rule, for both of them. Returns whether the record was news. It leaves a Table the
-// chunks of a deleted folder: see Note [Graves] in ledger.h.
+// chunks and the rows of a deleted folder: see Note [Graves] in ledger.h.
 template <typename Holder>
 bool merge_into(Holder& holder, const Record& record) {
   if (!is_news(holder, record)) return false;
   // First, so that a full disk has their room for the tombstone.
   for (const Kind kind : kBuriedKinds) {
     if (kind_of(record.key()) != Kind::kTombstone) break;
-    if (kind != Kind::kChunk || !std::derived_from<Holder, Table>)
-      holder.erase(key_of(kind, folder_of(record.key())));
+    const Hash folder = folder_of(record.key());
+    if (!lingers(kind, folder) || !std::derived_from<Holder, Table>)
+      holder.erase(prefix_with_rows(kind, folder));
   }
   holder.put(record);
   return true;
@@ -84,7 +85,7 @@ class Catalog {
 struct Survey {
   Catalog catalog;
   std::vector<std::string> damaged;  // The keys of rows that are not in it, and must be erased.
-  std::set<Hash> graves;             // Deleted folders whose chunks are still in the table.
+  std::set<Hash> graves;             // Deleted folders whose chunks or rows are still in the table.
 };
 
 // Reads every row in the table's order, and again in its index's, and throws DiskBroken unless the two agree.

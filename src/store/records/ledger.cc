@@ -12,6 +12,7 @@ constexpr size_t kMaxUnsyncedBytes = size_t{128} << 20;
 constexpr size_t kLogPageRecords = 512;
 // So few that the room which the write-ahead log holds is enough, wherever they lie.
 constexpr size_t kChunksErasedAtOnce = 8;
+constexpr size_t kRowsErasedAtOnce = 64;
 constexpr Duration kEraseRetryDelay = 1s;
 constexpr Duration kShrinkingPause = 10ms;
 // Shrinking may be failing for want of room, and need more to be erased first.
@@ -27,15 +28,27 @@ bool has_gone_back(Table& table, const std::optional<Record>& newest) {
 // A row that turns a record away must be sound, or the record would count as stored and not be.
 void require_sound_winner(Table& table, const Record& loser) {
   std::optional<Record> winner = table.get(loser.key());
-  if (!winner) winner = table.get(key_of(Kind::kTombstone, folder_of(loser.key())));
+  if (!winner) winner = table.get(tombstone_key(folder_of(loser.key())));
   if (!winner || !is_intact(*winner)) throw DiskBroken("a stored record fails its checksum");
 }
 
-// See Note [Graves].
-void erase_some_chunks(Table& table, const Hash& folder) {
-  for (const Record& chunk : table.scan(key_of(Kind::kChunk, folder), "", kChunksErasedAtOnce)) {
-    if (!table.summary(chunk.key())) throw DiskBroken("the index is out of order");
-    table.erase(chunk.key());
+// As many of a deleted folder's records as one commit may erase: see Note [Graves].
+std::vector<Record> some_lingering(Table& table, const Hash& folder) {
+  for (const Kind kind : kBuriedKinds) {
+    if (!lingers(kind, folder)) continue;
+    std::vector<Record> found = table.scan(prefix_with_rows(kind, folder), "",
+                                           is_bulky(kind) ? kChunksErasedAtOnce : kRowsErasedAtOnce);
+    if (!found.empty()) return found;
+  }
+  return {};
+}
+
+void erase_some_lingering(Table& table, const Hash& folder) {
+  for (const Record& record : some_lingering(table, folder)) {
+    // A key without a suffix takes those with one along.
+    if (!table.summary(record.key()) && kind_of(record.key()) != Kind::kPreview)
+      throw DiskBroken("the index is out of order");
+    table.erase(record.key());
   }
 }
 
@@ -135,7 +148,7 @@ std::optional<Record> Ledger::get(const std::string& key) {
     if (record && !is_sound(record, key)) throw DiskBroken("a stored record fails its checksum");
     if (record && record->checksum() == listed->checksum()) return record;
     // The disk is ahead of the catalog between a commit and the news of it.
-    if (!record) record = table.get(key_of(Kind::kTombstone, folder_of(key)));
+    if (!record) record = table.get(tombstone_key(folder_of(key)));
     if (unsynced_bytes_ == 0 || !record || !is_intact(*record) || !is_news(catalog_, *record))
       throw DiskBroken("a stored record is missing, or is not the one that was stored");
     merge_into(catalog_, *record);
@@ -153,6 +166,11 @@ std::vector<Record> Ledger::get_together(const std::vector<std::string>& keys) {
     }
     if (position == catalog().last_position()) return records;
   }
+}
+
+Outcome::Kind Ledger::outcome_of(const Hash& job) {
+  const Outcome::Kind own = outcome_kind(summary(key_of(Kind::kOutcome, job)).value_or(Record()));
+  return own == Outcome::NONE && is_row(job) ? outcome_of(submission_of(job)) : own;
 }
 
 void Ledger::check_file() {
@@ -191,7 +209,7 @@ Future<Disk::Result> Ledger::write_part(const Batch& batch, std::span<const Reco
         if (has_gone_back(table, newest)) throw Error("{}", kGoneBack);
         for (const Record& record : part) {
           if (kind_of(record.key()) == Kind::kTombstone && !table.lags_in_shrinking())
-            erase_some_chunks(table, folder_of(record.key()));
+            erase_some_lingering(table, folder_of(record.key()));
           if (!merge_into(table, record)) require_sound_winner(table, record);
         }
       },
@@ -220,11 +238,10 @@ Task<> Ledger::empty_graves() {
 }
 
 Task<> Ledger::empty_grave(Hash folder) {
-  const std::string prefix = key_of(Kind::kChunk, folder);
   const std::string tombstone = key_of(Kind::kTombstone, folder);
   // The tombstone may have been lost since. If it comes again, so does this.
   while (summary(tombstone) &&
-         reading(tombstone, [&](Table& table) { return !table.scan(prefix, "", 1).empty(); })) {
+         reading(tombstone, [&](Table& table) { return !some_lingering(table, folder).empty(); })) {
     for (int pauses = 0; pauses < kMaxShrinkingPauses; ++pauses) {
       if (!summary(tombstone)) co_return;
       if (!reading(tombstone, [](Table& table) { return table.lags_in_shrinking(); })) break;
@@ -232,7 +249,7 @@ Task<> Ledger::empty_grave(Hash folder) {
     }
     const Disk::Change erase = [folder, tombstone](Table& table) {
       if (!table.summary(tombstone)) throw Error("{}", kGoneBack);
-      erase_some_chunks(table, folder);
+      erase_some_lingering(table, folder);
     };
     if (co_await write(erase) != Disk::Result::kSynced) unavailable("a replica cannot write to its disk");
   }

@@ -27,6 +27,7 @@
 // A commit needs room for every page that it touches, before it frees any, and each chunk may lie in a page
 // of its own. So a tombstone's commit erases only a few chunks, as does each later one. Meanwhile the rest
 // are in no catalog, and so are never read or copied. A survey finds those that a restart has left.
+// So it is with the records of a sweep's rows.
 // Erasing also keeps pace with the file's shrinking, which takes quadratic time if it falls far behind.
 //
 // Every read throws StoreError (kUnavailable) while it is closed or unnamed, or if the disk fails it.
@@ -86,10 +87,9 @@ class Ledger {
   }
   std::optional<Record> summary(const std::string& key) { return catalog().summary(key); }
   bool has(Kind kind, const Hash& folder) { return summary(key_of(kind, folder)).has_value(); }
-  Outcome::Kind outcome_of(const Hash& job) {
-    return outcome_kind(summary(key_of(Kind::kOutcome, job)).value_or(Record()));
-  }
-  bool has_ended(const Hash& job) { return outcome_of(job) != Outcome::NONE || has(Kind::kTombstone, job); }
+  // These two heed a row's sweep. A sweep whose rows have all ended has no outcome for that: see Note [Rows].
+  Outcome::Kind outcome_of(const Hash& job);
+  bool has_ended(const Hash& job) { return outcome_of(job) != Outcome::NONE || summary(tombstone_key(job)); }
   // Summaries, by key.
   std::vector<Record> scan(const std::string& prefix, const std::string& after_key = {},
                            size_t limit = kEveryRecord) {
@@ -114,6 +114,9 @@ class Ledger {
     const std::optional<Record> record = summary(key);
     return record && record->position() <= shared_position_;
   }
+
+  // Summaries of those that no peer is known to have merged.
+  std::vector<Record> unshared() { return log(shared_position_, kEveryRecord); }
 
   // These three are for kinship.h. The first works while it is unnamed, and not while some may be set aside.
   [[nodiscard]] const Catalog& contents() const;

@@ -144,7 +144,9 @@ void Merger::note_pull(size_t replica, bool complete) {
 }
 
 bool Merger::frees_room(const std::string& key) {
-  const auto holds = [&](Kind kind) { return !ledger_.scan(key_of(kind, folder_of(key)), {}, 1).empty(); };
+  const auto holds = [&](Kind kind) {
+    return !ledger_.scan(prefix_with_rows(kind, folder_of(key)), {}, 1).empty();
+  };
   return kind_of(key) == Kind::kTombstone && std::ranges::any_of(kBuriedKinds, holds);
 }
 
@@ -328,8 +330,7 @@ Reply Merger::answer_copy(const Keys& keys) {
     if (std::optional<Record> record = ledger_.get(key)) {
       bytes += record->value().size();
       *reply.add_records() = std::move(*record);
-    } else if (const std::string grave = key_of(Kind::kTombstone, folder_of(key));
-               buried.insert(grave).second) {
+    } else if (const std::string grave = tombstone_key(folder_of(key)); buried.insert(grave).second) {
       // It was deleted after it was listed. With neither record, the asker would take a saved job for
       // running.
       if (std::optional<Record> deletion = ledger_.get(grave)) *reply.add_records() = std::move(*deletion);

@@ -2,6 +2,7 @@
 // then the one with the higher checksum. So writes commute, and replicas need no leader to agree.
 //
 // A key is a kind, a folder's id and a suffix. A tombstone removes all else in its folder, for good.
+// A sweep's removes the folders of its rows too: see Note [Rows].
 #pragma once
 
 #include <array>
@@ -10,6 +11,7 @@
 
 #include "base/hash.h"
 #include "store/records.pb.h"
+#include "store/row_ids.h"
 
 namespace lazuli::store {
 
@@ -50,6 +52,20 @@ std::string key_of(Kind kind, const Hash& folder, std::string_view suffix = {});
 bool is_key(std::string_view key);
 inline Kind kind_of(std::string_view key) { return static_cast<Kind>(key.front()); }
 inline Hash folder_of(std::string_view key) { return Hash::from_bytes(key.substr(1, sizeof(Hash))); }
+// The one that would remove the folder.
+inline std::string tombstone_key(const Hash& folder) {
+  return key_of(Kind::kTombstone, submission_of(folder));
+}
+// Of the keys of that kind in the folder, and in those of its rows.
+inline std::string prefix_with_rows(Kind kind, const Hash& folder) {
+  return key_of(kind, folder).substr(0, 1 + (is_sweep(folder) ? kSweepPrefixBytes : sizeof(Hash)));
+}
+// Whether those of that kind are too many to be erased with the folder's tombstone: see Note [Graves].
+inline bool lingers(Kind kind, const Hash& folder) {
+  return kind == Kind::kChunk ||
+         (is_sweep(folder) && (kind == Kind::kLease || kind == Kind::kOutcome || kind == Kind::kTrace ||
+                               kind == Kind::kPreview || kind == Kind::kPrinted || kind == Kind::kSnapshot));
+}
 
 // Note [Taking back]
 // After a restore, or the loss of two disks, a saved result may lack chunks. Programs are pure, so the job

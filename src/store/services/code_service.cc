@@ -124,9 +124,9 @@ Task<CodeService::Code> CodeService::code_of(const JobRecord& record) {
 
 Task<Reply> CodeService::answer_blocks(const GetBlocks& request) {
   const Hash job = Hash::from_bytes(request.job());
-  const std::optional<Record> stored = co_await quorum_.fetch(key_of(Kind::kJob, job));
-  if (!stored) reject("there is no job {}", job.hex());
-  const Code code = co_await code_of(decode<JobRecord>(stored->value()));
+  const std::optional<JobRecord> record = co_await fetch_record(quorum_, job);
+  if (!record) reject("there is no job {}", job.hex());
+  const Code code = co_await code_of(*record);
   Reply reply;
   if (request.hashes().empty()) *reply.mutable_data() = code->bundle.blocks();
   for (const std::string& hash : request.hashes()) {

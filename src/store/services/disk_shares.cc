@@ -43,7 +43,9 @@ void DiskShares::require_room_for_copy(const std::string& user, uint64_t bytes) 
 
 void DiskShares::require_room_for_job(const Hash& job) {
   read_page();
-  const auto found = folders_.find(job);
+  // However small their results are, rows would use up the reserve.
+  if (is_row(job) && are_disks_full()) unavailable("{}", kFullMessage);
+  const auto found = folders_.find(submission_of(job));
   const bool has_owner = found != folders_.end() && found->second.owner != nullptr;
   require_counts(has_owner ? found->second.owner->first : "");
   if (!has_owner) return;
@@ -54,6 +56,19 @@ void DiskShares::require_room_for_job(const Hash& job) {
   if (is_new) executor_.spawn(watch(owner.first));
   if (executor_.now() < over->second + kSettlingTime) unavailable("{}", kFullMessage);
   check(owner);
+}
+
+std::optional<Outcome> DiskShares::excess_of(const Hash& job) {
+  try {
+    require_room_for_job(job);
+    return std::nullopt;
+  } catch (const StoreError& error) {
+    if (error.worth_retrying()) throw;
+    Outcome failure;
+    failure.set_kind(Outcome::CLUSTER_FAILURE);
+    failure.set_error(fmt::format("{}: {}", kOutOfDiskMessage, error.what()));
+    return failure;
+  }
 }
 
 // The next try may go to another replica, so it is no use waiting for that.
@@ -120,7 +135,9 @@ bool DiskShares::read_page() {
 
 void DiskShares::count(const Record& summary) {
   if (kind_of(summary.key()) == Kind::kSnapshot) return;  // They have a quota of their own.
-  const Hash id = folder_of(summary.key());
+  // A row's records count for its sweep, but for those that are written again and again.
+  if (is_row(folder_of(summary.key())) && is_hint(kind_of(summary.key()))) return;
+  const Hash id = submission_of(folder_of(summary.key()));
   if (kind_of(summary.key()) == Kind::kTombstone) {
     const auto gone = folders_.extract(id);
     if (!gone.empty() && gone.mapped().owner != nullptr) gone.mapped().owner->second -= gone.mapped().bytes;

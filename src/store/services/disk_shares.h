@@ -28,6 +28,8 @@ class DiskShares {
   // no measure of a share. It is then kUnavailable, so that the result waits. So it is until the owner
   // has been over the share for some seconds.
   void require_room_for_job(const Hash& job);
+  // Likewise, but a refusal is returned, as the job's outcome.
+  std::optional<Outcome> excess_of(const Hash& job);
 
   // Has the log read soon.
   void on_stored() { resting_.set(true); }

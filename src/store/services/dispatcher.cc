@@ -7,6 +7,8 @@
 #include <cmath>
 #include <utility>
 
+#include "store/batch.h"
+
 namespace lazuli::store {
 namespace {
 
@@ -15,19 +17,6 @@ constexpr Duration kAskTimeout = 5s;
 constexpr double kTolerance = 0.05;
 
 }  // namespace
-
-Stats stats_of(const Lease& lease) {
-  Stats stats;
-  const uint64_t rollbacks = lease.rollbacks() + (lease.goes_back() ? 1 : 0);
-  stats.set_restarts(lease.starts() - 1 - rollbacks);
-  stats.set_run_seconds(lease.earlier_seconds());
-  stats.set_log(lease.log());
-  auto& more = *stats.mutable_more();
-  if (rollbacks > 0) more["rollbacks"] = static_cast<double>(rollbacks);
-  if (const double cpu_seconds = cpu_seconds_of_all_runs(lease); cpu_seconds > 0)
-    more["earlier_cpu_seconds"] = cpu_seconds;
-  return stats;
-}
 
 Stats Dispatcher::Root::stats() const {
   const bool is_newest = report.has_stats() && cpu_seconds_of_all_runs(report.stats()) >= lease.cpu_seconds();
@@ -76,7 +65,9 @@ Task<> Dispatcher::load() {
   for (const Record& summary : ledger_.scan(prefix_of(Kind::kJob))) {
     const Hash id = folder_of(summary.key());
     if (ledger_.has_ended(id)) continue;
-    if (const auto record = ledger_.get_as<JobRecord>(summary.key())) track(id, *record);
+    const auto record = ledger_.get_as<JobRecord>(summary.key());
+    if (record && record->has_rows()) track_sweep(id, *record);
+    if (record && !record->has_rows()) track(id, *record);
   }
   if (!std::exchange(is_loaded_, true) && !ledger_.note().has_usual()) note_last_lease();
   co_return;
@@ -105,6 +96,12 @@ void Dispatcher::note_user(const Hash& folder) {
 }
 
 Dispatcher::JobPointer Dispatcher::track(const Hash& id, const JobRecord& record) {
+  if (!record.has_rows()) return track(id, std::make_shared<const JobRecord>(record));
+  if (!sweeps_.contains(id)) track_sweep(id, record);
+  return nullptr;
+}
+
+Dispatcher::JobPointer Dispatcher::track(const Hash& id, std::shared_ptr<const JobRecord> record) {
   if (jobs_.contains(id)) return jobs_.at(id);
   std::optional<Lease> lease;
   try {
@@ -115,8 +112,9 @@ Dispatcher::JobPointer Dispatcher::track(const Hash& id, const JobRecord& record
     spdlog::warn("job {}: {}", id.hex(), error.what());
   }
   if (jobs_.empty()) resting_.set(true);
-  JobPointer job = jobs_[id] = std::make_shared<Job>(Job{id, record});
-  queue_.add(id, record);
+  JobPointer job = jobs_[id] = std::make_shared<Job>(Job{id, std::move(record)});
+  if (is_row(id)) job->last_order = kLastAttemptOfFollower;
+  queue_.add(id, *job->record);
   if (lease && !is_loaded_ && !ledger_.note().has_usual()) before_start_.note(lease->usual(), now());
   if (lease) adopt(*job, *lease);
   return job;
@@ -125,7 +123,10 @@ Dispatcher::JobPointer Dispatcher::track(const Hash& id, const JobRecord& record
 std::vector<Hash> Dispatcher::unfinished_jobs(const std::string& user) const {
   std::vector<Hash> ids;
   for (const auto& [id, job] : jobs_) {
-    if (job->record.user() == user) ids.push_back(id);
+    if (job->record->user() == user && !is_row(id)) ids.push_back(id);
+  }
+  for (const auto& [id, sweep] : sweeps_) {
+    if (sweep.record->user() == user) ids.push_back(id);
   }
   return ids;
 }
@@ -133,6 +134,7 @@ std::vector<Hash> Dispatcher::unfinished_jobs(const std::string& user) const {
 Capacity Dispatcher::usual_capacity() const { return before_start_.at(now(), roster_.usual_capacity()); }
 
 void Dispatcher::plan() {
+  queue_next_rows();
   const Capacity present = roster_.capacity();
   const Capacity usual = usual_capacity();
   queue_.set_nodes_away(lacks_nodes(present.nodes(), usual.nodes()) ||
@@ -157,6 +159,8 @@ void Dispatcher::adopt(Job& job, const Lease& lease) {
     const net::Peer node = net::Peer::from_bytes(lease.node());
     job.root = Root{lease, node, net::Watch(rpc_.transport(), node), now(), now()};
     job.needy_since.reset();
+    if (Sweep* sweep = sweep_of(job.id)) sweep->next_rows.erase(row_number(job.id));
+    set_followers(job, {lease.followers().begin(), lease.followers().end()});
   }
   job.crashes.insert(lease.crashes().begin(), lease.crashes().end());
   if (is_new || lease.is_over()) tell_queue(job);
@@ -203,7 +207,8 @@ void Dispatcher::on_stored(const Record& record) {
   const Hash id = folder_of(record.key());
   const Kind kind = kind_of(record.key());
   if (kind == Kind::kJob) track(id, decode<JobRecord>(record.value()));
-  if (kind == Kind::kLease && jobs_.contains(id)) adopt(*jobs_.at(id), decode<Lease>(record.value()));
+  if (const JobPointer job = kind == Kind::kLease ? find_or_track(id) : nullptr)
+    adopt(*job, decode<Lease>(record.value()));
   if (kind == Kind::kUser) note_user(id);
   if (kind == Kind::kOutcome) on_outcome(id, record);
   if (kind == Kind::kTombstone) end(id);
@@ -213,8 +218,12 @@ void Dispatcher::on_outcome(const Hash& id, const Record& outcome) {
   // It may have come late: see Note [Taking back].
   if (round_of(outcome) < round_of(ledger_.summary(outcome.key()).value_or(Record()))) return;
   if (outcome_kind(outcome) == Outcome::SAVED) return end(id, decode<Outcome>(outcome.value()).stats());
+  if (Sweep* sweep = sweep_of(id); sweep != nullptr && outcome_kind(outcome) > Outcome::CANCELLED)
+    sweep->pool.learn(decode<Outcome>(outcome.value()).stats().run_seconds());
   if (outcome_kind(outcome) != Outcome::NONE) return end(id);
-  if (const auto record = ledger_.get_as<JobRecord>(key_of(Kind::kJob, id))) track(id, *record);
+  const auto record = ledger_.get_as<JobRecord>(key_of(Kind::kJob, submission_of(id)));
+  if (record && record->has_rows()) track_sweep(submission_of(id), *record);
+  if (record && !record->has_rows()) track(id, *record);
 }
 
 void Dispatcher::on_left_out(const Record& record) {
@@ -222,15 +231,22 @@ void Dispatcher::on_left_out(const Record& record) {
   on_stored(record);
 }
 
-void Dispatcher::end(const Hash& id, const std::optional<Stats>& saved) {
+void Dispatcher::wake_waiters(const Hash& id) {
   const auto [first, last] = awaiting_end_.equal_range(id);
   for (auto waiter = first; waiter != last; ++waiter) waiter->second.set(true);
+}
+
+void Dispatcher::end(const Hash& id, const std::optional<Stats>& saved) {
+  if (is_sweep(id)) return end_sweep(id);
+  wake_waiters(id);
   const auto entry = jobs_.extract(id);
+  if (is_row(id)) end_row(id, saved);
   if (entry.empty()) return;
   Job& job = *entry.mapped();
   job.ended = true;
+  set_followers(job, {});
   queue_.remove(id, saved);
-  if (queue_.has_waiting()) resting_.set(true);
+  if (queue_.has_waiting() || is_row(id)) resting_.set(true);
   if (job.root) stop(job.root->node, id, job.root->lease.attempt());
 }
 
@@ -257,22 +273,23 @@ Task<> Dispatcher::stop_if_lost(net::Peer node, Hash id, uint64_t attempt) {
 
 void Dispatcher::on_report(const net::Peer& node, const Attempt& report) {
   const Hash id = Hash::from_bytes(report.job());
-  const auto found = jobs_.find(id);
-  if (found == jobs_.end()) {
+  const JobPointer job = find_or_track(id);
+  if (!job) {
     if (ledger_.has_ended(id)) return stop(node, id, report.attempt());
     if (strays_.insert(id).second) rpc_.executor().spawn(stop_if_lost(node, id, report.attempt()));
     return;
   }
   kill_warnings_.on_sign_of_life(node, now());
-  std::optional<Root>& root = found->second->root;
+  std::optional<Root>& root = job->root;
   if (report.has_crash()) {
     const auto listed = roster_.nodes().find(node);
     const std::string name = listed == roster_.nodes().end() ? node.address.str() : listed->second.name();
     if (report.crash().has_kills()) return kill_warnings_.on_warning(node, name, report.crash(), now());
     return note_crash(name, report.crash());
   }
-  // The replica that ordered it may have died, or lost patience, before it stored the lease.
-  if (!root || report.attempt() > root->lease.attempt()) begin(*found->second, decode<Lease>(report.lease()));
+  // The replica that ordered it may have died, or lost patience, before it stored the lease. Or nobody has
+  // ordered it: see Note [Batches].
+  if (!root || report.attempt() > root->lease.attempt()) begin(*job, decode<Lease>(report.lease()));
   if (report.attempt() < root.value().lease.attempt()) return stop(node, id, report.attempt());
   if (!root || node != root->node) return;
   root->heard = now();
@@ -282,7 +299,8 @@ void Dispatcher::on_report(const net::Peer& node, const Attempt& report) {
   root->is_displaced = false;
   root->report = report;
   queue_.on_report(id, report.stats(), report.progress());
-  if (report.is_crowded()) requeue(*found->second, report.progress());
+  if (!report.keeps_followers()) set_followers(*job, {});
+  if (report.is_crowded()) requeue(*job, report.progress());
 }
 
 void Dispatcher::note_if_alone() {
@@ -334,6 +352,7 @@ Future<Reply> Dispatcher::ask_root(const Lease& lease, const Request& request) {
 }
 
 void Dispatcher::describe(const Hash& id, JobStatus& status) const {
+  if (is_sweep(id)) return describe_sweep(id, status);
   const auto found = jobs_.find(id);
   if (found == jobs_.end()) return;
   const std::optional<Root>& root = found->second->root;

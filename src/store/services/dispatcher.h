@@ -17,6 +17,8 @@
 // A lease exists only once its root has begun. So a live root is stopped only at its own request, or for a
 // successor that runs, and a replica that is cut off from its peers or from the nodes disturbs nothing.
 // restart_rules.h says when a job is given up.
+//
+// Of a sweep, it tracks as jobs only the rows that have had a root, and the next few: see dispatcher_rows.cc.
 #pragma once
 
 #include <map>
@@ -31,12 +33,10 @@
 #include "store/services/kill_warnings.h"
 #include "store/services/restart_rules.h"
 #include "store/services/roster.h"
+#include "store/services/row_pool.h"
 #include "store/services/user_records.h"
 
 namespace lazuli::store {
-
-// What a lease has kept of its roots' reports.
-Stats stats_of(const Lease& lease);
 
 class Dispatcher {
  public:
@@ -55,7 +55,9 @@ class Dispatcher {
 
   // Returns once every job that the revocation covers has ended. Throws StoreError.
   Task<> cancel_jobs(User revocation);
-  // Returns when this replica has the job's outcome, or after the limit.
+  // Cancels every row that has not ended, each after its last snapshot. Throws StoreError.
+  Task<> cancel_sweep(Hash id, std::string reason);
+  // Returns when this replica has the job's outcome, or those of a sweep's rows, or after the limit.
   Task<> await_end(Hash id, Duration limit);
   // Returns at once unless the job's root has said that one is worth waiting for.
   Task<> await_last_snapshot(Hash id);
@@ -65,7 +67,9 @@ class Dispatcher {
   Future<Reply> ask_root(const Lease& lease, const Request& request);
   // Adds what the root last reported.
   void describe(const Hash& id, JobStatus& status) const;
+  [[nodiscard]] bool is_waiting(const Hash& id) const { return jobs_.contains(id) && queue_.is_waiting(id); }
   [[nodiscard]] size_t unfinished_jobs() const { return jobs_.size(); }
+  // A sweep counts as one.
   [[nodiscard]] std::vector<Hash> unfinished_jobs(const std::string& user) const;
   [[nodiscard]] uint64_t assignments() const { return assignments_; }
 
@@ -96,20 +100,27 @@ class Dispatcher {
   };
   struct Job {
     Hash id;
-    JobRecord record;
+    std::shared_ptr<const JobRecord> record;  // A row has its sweep's.
     std::optional<Root> root;
     std::optional<Time> needy_since;
     uint64_t last_order = 0;  // Its attempt, which a slow node may yet begin.
     std::set<uint64_t> crashes;
     std::string last_crash;
+    std::vector<uint32_t> followers;  // Rows that are kept for its root.
     bool tending = false;
     bool ended = false;
   };
   using JobPointer = std::shared_ptr<Job>;
+  struct Sweep {
+    std::shared_ptr<const JobRecord> record;
+    RowPool pool;
+    std::set<uint32_t> next_rows;  // Those that are tracked, and have never had a root.
+  };
 
   Task<> load();
   void note_last_lease();
   JobPointer track(const Hash& id, const JobRecord& record);
+  JobPointer track(const Hash& id, std::shared_ptr<const JobRecord> record);
   void note_user(const Hash& folder);
   void adopt(Job& job, const Lease& lease);
   void begin(Job& job, const Lease& lease);
@@ -118,10 +129,24 @@ class Dispatcher {
   [[nodiscard]] Capacity usual_capacity() const;
   void plan();
   void end(const Hash& id, const std::optional<Stats>& saved = {});
+  void wake_waiters(const Hash& id);
   void on_outcome(const Hash& id, const Record& outcome);
   void stop(const net::Peer& node, const Hash& id, uint64_t attempt);
 
   Task<> stop_if_lost(net::Peer node, Hash id, uint64_t attempt);
+
+  // In dispatcher_rows.cc.
+  Sweep* sweep_of(const Hash& row);
+  void track_sweep(const Hash& id, const JobRecord& record);
+  // Likewise a row that is not tracked yet. Null if the job is unknown or has ended.
+  JobPointer find_or_track(const Hash& id);
+  void queue_next_rows();
+  void set_followers(Job& job, std::vector<uint32_t> rows);
+  void end_row(const Hash& id, const std::optional<Stats>& saved);
+  void end_sweep(const Hash& id);
+  [[nodiscard]] std::vector<JobPointer> rows_of(const Hash& sweep) const;
+  void describe_sweep(const Hash& id, JobStatus& status) const;
+  Task<> add_rows(Job& job, Lease& lease, RootOrder& order);
 
   void tell_breadth(Job& job, double breadth);
   void store_lease(const Job& job, const Lease& lease);
@@ -149,6 +174,8 @@ class Dispatcher {
   Task<bool> may_compile_elsewhere(Hash id);
   Task<> assign(Job& job);
   Task<> order_root(Job& job, Lease lease, CodeService::Code code);
+  // Nobody has begun the root of that lease.
+  void withdraw(Job& job, const Lease& lease);
   bool has_snapshot(const Hash& id);
   [[nodiscard]] Lease next_lease(const Job& job) const;
   [[nodiscard]] RootOrder order_for(const Job& job, const Lease& lease, const Bundle& bundle) const;
@@ -165,6 +192,7 @@ class Dispatcher {
   CodeService& code_;
 
   std::map<Hash, JobPointer> jobs_;
+  std::map<Hash, Sweep> sweeps_;
   JobQueue queue_;           // Of the same jobs.
   std::vector<Hash> needy_;  // At the last patrol.
   std::set<Hash> strays_;    // Unknown jobs whose roots have reported, while they are being looked up.

@@ -52,7 +52,7 @@ std::set<Hash> Dispatcher::jobs_to_visit() {
   }
   for (const auto& [name, user] : revoked_) {
     for (const Hash& id : queue_.waiting(name)) {
-      if (is_revoked(jobs_.at(id)->record, user)) ids.insert(id);
+      if (is_revoked(*jobs_.at(id)->record, user)) ids.insert(id);
     }
   }
   return ids;
@@ -95,10 +95,12 @@ Task<> Dispatcher::patrol() {
     follow_roster();
     std::map<std::string_view, double> breadths;
     for (const Hash& id : jobs_to_visit()) {
+      // Another's order may have taken it as a follower.
+      if (!jobs_.contains(id)) continue;
       const JobPointer job = jobs_.at(id);
       if (!queue_.is_waiting(id) && job->root && !job->tending) {
-        const auto [breadth, is_new] = breadths.try_emplace(job->record.user());
-        if (is_new) breadth->second = queue_.breadth(job->record.user());
+        const auto [breadth, is_new] = breadths.try_emplace(job->record->user());
+        if (is_new) breadth->second = queue_.breadth(job->record->user());
         tell_breadth(*job, breadth->second);
         save_spending(*job);
       }
@@ -118,7 +120,7 @@ Task<> Dispatcher::patrol() {
         rpc_.executor().spawn(tend(job, &Dispatcher::rescue));
       }
     }
-    resting_.set_after(jobs_.empty() ? kIdlePatrolInterval : kPatrolInterval, true);
+    resting_.set_after(jobs_.empty() && sweeps_.empty() ? kIdlePatrolInterval : kPatrolInterval, true);
     co_await resting_;
   }
 }
@@ -162,7 +164,7 @@ bool Dispatcher::is_needy(const Job& job) const {
 
 Duration Dispatcher::wait_for_turn(const Job& job) const {
   Duration wait{};
-  uint64_t first = job.root ? job.root->lease.attempt() : job.record.coordinator();
+  uint64_t first = job.root ? job.root->lease.attempt() : job.record->coordinator();
   // These all need a root at the same moment, and three replicas would give them the same nodes.
   if (job.root && job.root->is_displaced) first = 0;
   for (uint64_t turn = first; turn % kReplicas != peers_.self(); ++turn) {
@@ -180,21 +182,23 @@ Task<> Dispatcher::rescue(Job& job) {
   const JobView seen = co_await read_job(quorum_, job.id);
   co_await quorum_.write_back(seen.view);
   if (seen.outcome && ledger_.room() == Room::kLast) has_unstored_ends_ = true;
-  if (seen.deleted || seen.outcome) co_return end(job.id);
+  const Hash submission = submission_of(job.id);
+  if (seen.deleted || outcome_in(seen.view.find(Kind::kOutcome, submission))) co_return end(submission);
+  if (seen.outcome) co_return end(job.id);
   // The record of a submission that was cut short may be here alone, and a root must find it at any replica.
   if (!seen.job)
-    co_await quorum_.write(make_record(key_of(Kind::kJob, job.id), 0, job.record.SerializeAsString()));
+    co_await quorum_.write(make_record(key_of(Kind::kJob, submission), 0, job.record->SerializeAsString()));
   // Blocks are served from the stored record. Up to release 0.3.0, a job could get two.
-  if (seen.job) job.record = *seen.job;
+  if (seen.job && !is_row(job.id)) job.record = std::make_shared<const JobRecord>(*seen.job);
   if (seen.lease) {
     const bool newer = !job.root || seen.lease->attempt() > job.root->lease.attempt();
     adopt(job, *seen.lease);
     if (newer) co_return;
   }
   // A revocation is written before it looks for jobs, and this record before it looks for that.
-  if (!job.root && job.record.user() != kOperator) {
-    const UserView owner = co_await read_user(quorum_, job.record.user());
-    if (is_revoked(job.record, owner.user)) co_return co_await cancel_if_revoked(job);
+  if (!job.root && job.record->user() != kOperator) {
+    const UserView owner = co_await read_user(quorum_, job.record->user());
+    if (is_revoked(*job.record, owner.user)) co_return co_await cancel_if_revoked(job);
   }
   if (is_needy(job) && co_await root_is_gone(job)) co_await assign(job);
 }
@@ -228,7 +232,8 @@ Task<> Dispatcher::assign(Job& job) {
   CodeService::Code code;
   std::string compile_error;
   try {
-    code = co_await code_.code_of(job.record);
+    const std::shared_ptr<const JobRecord> record = job.record;
+    code = co_await code_.code_of(*record);
   } catch (const StoreError& error) {
     if (error.worth_retrying()) throw;
     compile_error = error.what();
@@ -262,14 +267,17 @@ Task<> Dispatcher::order_root(Job& job, Lease lease, CodeService::Code code) {
   queue_.on_start(job.id, lease, now());
   // A paused node would find the order when it resumed, and take the job from the root that it had by then.
   const bool is_there = co_await answers(job, node);
+  RootOrder rows;
+  const bool has_rows = !is_there || !is_row(job.id) || co_await succeeds(add_rows(job, lease, rows));
   if (job.ended) co_return;
   const bool is_wanted =
       !job.root || (job.root->lease.attempt() == replaced && (job.root->lease.is_over() || is_needy(job)));
-  if (!is_there || !is_wanted) co_return tell_queue(job);
+  if (!is_there || !has_rows || !is_wanted) co_return withdraw(job, lease);
 
   job.last_order = lease.attempt();
   Request request;
   *request.mutable_run_root() = order_for(job, lease, code->bundle);
+  request.mutable_run_root()->MergeFrom(rows);
   const bool has_begun = (co_await rpc_.call(node, request, kOrderTimeout)).running();
   if (job.ended) co_return stop(node, job.id, lease.attempt());
   if (has_begun) {
@@ -280,7 +288,12 @@ Task<> Dispatcher::order_root(Job& job, Lease lease, CodeService::Code code) {
   } else {
     shun(node);
   }
-  if (!job.root || job.root->lease.attempt() != lease.attempt()) tell_queue(job);
+  if (!job.root || job.root->lease.attempt() != lease.attempt()) withdraw(job, lease);
+}
+
+void Dispatcher::withdraw(Job& job, const Lease& lease) {
+  if (std::ranges::equal(job.followers, lease.followers())) set_followers(job, {});
+  tell_queue(job);
 }
 
 bool Dispatcher::has_snapshot(const Hash& id) {
@@ -294,6 +307,7 @@ Lease Dispatcher::next_lease(const Job& job) const {
     const Root& old = *job.root;
     lease = old.renewed_lease();
     lease.clear_revision();
+    lease.clear_followers();
     lease.clear_is_over();
     lease.clear_lost_result();
     lease.clear_awaits_nodes();
@@ -330,19 +344,19 @@ RootOrder Dispatcher::order_for(const Job& job, const Lease& lease, const Bundle
   order.set_job(bytes_of(job.id));
   order.set_attempt(lease.attempt());
   order.set_epoch(ledger_.epoch().id());
-  order.set_user(job.record.user());
-  *order.mutable_arguments() = job.record.arguments();
-  *order.mutable_limits() = job.record.limits();
+  order.set_user(job.record->user());
+  *order.mutable_arguments() = job.record->arguments();
+  *order.mutable_limits() = job.record->limits();
   order.set_executable(bundle.executable());
-  *order.mutable_files() = job.record.input().files();
-  *order.mutable_data() = job.record.data();
-  order.set_input_bytes(job.record.input().size_bytes());
+  *order.mutable_files() = job.record->input().files();
+  *order.mutable_data() = job.record->data();
+  order.set_input_bytes(job.record->input().size_bytes());
   order.set_earlier_starts(lease.starts() - 1);
   if (job.root) order.set_restart_cause(restart_cause(job.root->lease, job.root->report));
   order.set_is_frugal(lease.is_frugal());
   order.set_troubles(lease.troubles() + lease.crashes_size());
   order.set_rollbacks(lease.rollbacks());
-  order.set_resumes(!job.record.resumes().empty());
+  order.set_resumes(!job.record->resumes().empty());
   order.set_hindered_seconds(lease.hindered_seconds());
   if (lease.has_lessons()) *order.mutable_lessons() = lease.lessons();
   if (order.resumes() || order.earlier_starts() > 0)
@@ -350,8 +364,8 @@ RootOrder Dispatcher::order_for(const Job& job, const Lease& lease, const Bundle
   order.set_is_in_order(lease.is_in_order());
   order.set_earlier_seconds(lease.earlier_seconds());
   *order.mutable_spent() = lease.spent();
-  order.set_compile_seconds(job.record.compile_seconds());
-  order.set_user_breadth(queue_.breadth(job.record.user()));
+  order.set_compile_seconds(job.record->compile_seconds());
+  order.set_user_breadth(queue_.breadth(job.record->user()));
   order.set_lease(lease.SerializeAsString());
   order.set_largest_node_bytes(queue_.largest_node_bytes());
   *order.mutable_usual() = lease.usual();

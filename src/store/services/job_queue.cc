@@ -78,6 +78,7 @@ void JobQueue::add(const Hash& id, const JobRecord& record) {
                .command = command_of(record),
                .burst = Hash::of(
                    fmt::format("{}{}/{}", record.program_hash(), record.user(), user.burst_began_unix_ms)),
+               .is_row = is_row(id),
                .submitted_unix_ms = record.submitted_unix_ms(),
                .asked_bytes = record.limits().memory_bytes()};
   enqueue(id);
@@ -107,6 +108,7 @@ JobQueue::Guess& JobQueue::learn(const Job& job) {
 }
 
 void JobQueue::learn_length(const Job& job, bool is_long) {
+  if (job.is_row) return;
   if (was_long_.size() >= kMaxGuesses) was_long_.clear();
   if (!is_long) users_.at(job.user).first_short = {};
   was_long_[job.burst] = is_long;
@@ -114,7 +116,7 @@ void JobQueue::learn_length(const Job& job, bool is_long) {
 }
 
 bool JobQueue::looks_short(const Job& job) const {
-  if (job.start && job.start->is_long) return false;
+  if (job.is_row || (job.start && job.start->is_long)) return false;
   auto found = was_long_.find(job.command);
   if (found == was_long_.end()) found = was_long_.find(job.burst);
   return found == was_long_.end() || !found->second;

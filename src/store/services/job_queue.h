@@ -20,6 +20,7 @@
 //
 // A job that looks short may pass those, a few at a time. It does unless the last job of its program and
 // arguments, or failing that of its program in the same burst of submissions, turned out to be long.
+// A sweep's rows keep to their turn, or they would take all such places.
 //
 // Note [Keeping room]
 // Jobs that overlap could keep a large one out for ever. But to keep room for it could hold up all others
@@ -44,6 +45,7 @@
 #include <vector>
 
 #include "store/records.pb.h"
+#include "store/row_ids.h"
 #include "store/services/roster.h"
 
 namespace lazuli::store {
@@ -79,6 +81,7 @@ class JobQueue {
   [[nodiscard]] size_t user_count() const { return users_.size(); }
   // As in RootOrder.
   [[nodiscard]] double breadth(const std::string& user) const;
+  [[nodiscard]] size_t threads() const { return static_cast<size_t>(threads_); }
   [[nodiscard]] uint64_t largest_node_bytes() const { return largest_node_bytes_; }
   // Gives nothing if the job is waiting and fits nowhere, or if it can wait for a thread and none is free.
   // `failed_on` is as in Lease.
@@ -113,6 +116,7 @@ class JobQueue {
     Hash program;  // With the user.
     Hash command;  // With the arguments too.
     Hash burst;    // With the time at which the user last began to submit.
+    bool is_row = false;
     uint64_t submitted_unix_ms = 0;
     uint64_t asked_bytes = 0;
     uint64_t needed_bytes = 0;
@@ -169,7 +173,7 @@ class JobQueue {
   Guess& learn(const Job& job);
 
   const Roster::Nodes& nodes_;
-  absl::flat_hash_map<Hash, Job> jobs_;
+  absl::flat_hash_map<Hash, Job, JobIdHash> jobs_;
   std::map<std::string, User> users_;                               // Those with jobs.
   absl::flat_hash_map<Hash, Guess> guesses_;                        // By program.
   absl::flat_hash_map<Hash, bool> was_long_;                        // By burst, and by command.

@@ -3,19 +3,37 @@
 #include "store/services/remains.h"
 
 namespace lazuli::store {
-namespace {
 
 JobView job_in(View view, const Hash& job) {
   JobView seen{std::move(view)};
-  seen.deleted = seen.view.find(Kind::kTombstone, job) != nullptr;
+  const Hash submission = submission_of(job);
+  seen.deleted = seen.view.find(Kind::kTombstone, submission) != nullptr;
   if (seen.deleted) return seen;
-  seen.job = seen.view.get<JobRecord>(Kind::kJob, job);
+  seen.job = seen.view.get<JobRecord>(Kind::kJob, submission);
   seen.lease = seen.view.get<Lease>(Kind::kLease, job);
   seen.outcome = outcome_in(seen.view.find(Kind::kOutcome, job));
+  if (!is_row(job)) return seen;
+  if (seen.job && row_number(job) > row_count(seen.job->rows())) {
+    seen.job.reset();
+  } else if (!seen.outcome) {
+    seen.outcome = outcome_in(seen.view.find(Kind::kOutcome, submission));
+    if (seen.outcome && seen.lease) *seen.outcome->mutable_stats() = stats_of(*seen.lease);
+  }
   return seen;
 }
 
-}  // namespace
+Stats stats_of(const Lease& lease) {
+  Stats stats;
+  const uint64_t rollbacks = lease.rollbacks() + (lease.goes_back() ? 1 : 0);
+  stats.set_restarts(lease.starts() - 1 - rollbacks);
+  stats.set_run_seconds(lease.earlier_seconds());
+  stats.set_log(lease.log());
+  auto& more = *stats.mutable_more();
+  if (rollbacks > 0) more["rollbacks"] = static_cast<double>(rollbacks);
+  if (const double cpu_seconds = cpu_seconds_of_all_runs(lease); cpu_seconds > 0)
+    more["earlier_cpu_seconds"] = cpu_seconds;
+  return stats;
+}
 
 Record chunk_record(const Hash& folder, std::string data) {
   if (data.size() > kChunkBytes) refuse("a chunk has more than {} bytes", kChunkBytes);
@@ -38,7 +56,7 @@ std::optional<Outcome> outcome_in(const Record* record) {
 }
 
 Task<bool> has_tombstone(Quorum& quorum, Hash folder) {
-  const View view = co_await quorum.read({key_of(Kind::kTombstone, folder)});
+  const View view = co_await quorum.read({tombstone_key(folder)});
   co_return !view.records.empty();
 }
 
@@ -57,11 +75,39 @@ Task<std::string> read_program(Quorum& quorum, const JobRecord& job) {
   co_return std::move(*stored->mutable_value());
 }
 
+Task<std::optional<JobRecord>> fetch_record(Quorum& quorum, Hash job) {
+  const std::optional<Record> stored = co_await quorum.fetch(key_of(Kind::kJob, submission_of(job)));
+  if (!stored) co_return std::nullopt;
+  co_return decode<JobRecord>(stored->value());
+}
+
+Task<RowPage> read_page(Quorum& quorum, const JobRecord& sweep, int page) {
+  const Rows& rows = sweep.rows();
+  const std::optional<Record> stored =
+      co_await quorum.fetch(key_of(Kind::kChunk, Hash::from_bytes(sweep.input().folder()), rows.pages(page)));
+  if (!stored) reject("{}", kLostInputMessage);
+  RowPage found;
+  if (!found.ParseFromString(stored->value()) ||
+      first_row_of(rows, page) + found.rows_size() != rows.last_rows(page) + 1)
+    reject("the sweep's rows are malformed");
+  co_return found;
+}
+
+Task<JobRecord> own_record(Quorum& quorum, Hash job, JobRecord record) {
+  if (!is_row(job)) co_return record;
+  const int page = page_of(record.rows(), row_number(job));
+  const RowPage rows = co_await read_page(quorum, record, page);
+  const uint32_t place = row_number(job) - first_row_of(record.rows(), page);
+  record.mutable_arguments()->MergeFrom(rows.rows(static_cast<int>(place)).words());
+  record.clear_rows();
+  co_return record;
+}
+
 Task<JobView> read_job(Quorum& quorum, Hash job) {
-  View view =
-      co_await quorum.read({key_of(Kind::kTombstone, job), key_of(Kind::kJob, job), key_of(Kind::kLease, job),
-                            key_of(Kind::kOutcome, job), key_of(Kind::kPrinted, job)});
-  co_return job_in(std::move(view), job);
+  std::vector keys{tombstone_key(job), key_of(Kind::kJob, submission_of(job)), key_of(Kind::kLease, job),
+                   key_of(Kind::kOutcome, job), key_of(Kind::kPrinted, job)};
+  if (is_row(job)) keys.push_back(key_of(Kind::kOutcome, submission_of(job)));
+  co_return job_in(co_await quorum.read(std::move(keys)), job);
 }
 
 Task<> write_back(Quorum& quorum, Hash job, JobView& seen) {

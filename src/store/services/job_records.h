@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "store/records/quorum.h"
+#include "store/rows.h"
 #include "store/services/wall_clock.h"
 
 namespace lazuli::store {
@@ -11,14 +12,14 @@ namespace lazuli::store {
 struct JobView {
   View view;
   bool deleted = false;
-  std::optional<JobRecord> job;
+  std::optional<JobRecord> job;  // Of a row, its sweep's.
   std::optional<Lease> lease;
-  std::optional<Outcome> outcome;
+  std::optional<Outcome> outcome;  // Of a row that has none, its sweep's.
 };
 
 // The folder of the upload that holds parts of the job, if one does.
 inline std::optional<Hash> upload_of(const JobRecord& job) {
-  if (job.input().chunks().empty() && !job.program().empty()) return std::nullopt;
+  if (job.input().chunks().empty() && !job.has_rows() && !job.program().empty()) return std::nullopt;
   return Hash::from_bytes(job.input().folder());
 }
 
@@ -26,6 +27,9 @@ inline uint64_t rank_of(const Lease& lease) {
   constexpr int kRevisionBits = 24;
   return (2 * lease.attempt() + (lease.is_over() ? 1 : 0)) << kRevisionBits | lease.revision();
 }
+
+// What a lease has kept of its roots' reports.
+Stats stats_of(const Lease& lease);
 
 Record chunk_record(const Hash& folder, std::string data);
 Record lease_record(const Hash& job, const Lease& lease);
@@ -43,6 +47,15 @@ Task<bool> is_deletion_announced(Quorum& quorum, Hash folder,
 // A serialised Program.
 Task<std::string> read_program(Quorum& quorum, const JobRecord& job);
 
+// For a write-once part of a job's record: as Quorum::fetch. A row has its sweep's.
+Task<std::optional<JobRecord>> fetch_record(Quorum& quorum, Hash job);
+// The error is kRejected if the page has been lost, or is not what the sweep's record says.
+Task<RowPage> read_page(Quorum& quorum, const JobRecord& sweep, int page);
+// The record that a row would have as a job of its own. Any other job's is returned as it is.
+Task<JobRecord> own_record(Quorum& quorum, Hash job, JobRecord record);
+
+// What the view, which has read the keys that read_job does, says of the job.
+JobView job_in(View view, const Hash& job);
 // Does not write back.
 Task<JobView> read_job(Quorum& quorum, Hash job);
 

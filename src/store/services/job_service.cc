@@ -7,8 +7,6 @@ namespace lazuli::store {
 namespace {
 
 constexpr Duration kLinger = 250ms;
-constexpr size_t kListPageJobs = 256;
-constexpr size_t kListPageBytes = size_t{4} << 20;
 
 [[noreturn]] void no_such_job(const Hash& id) { reject("{}", no_such_job_message(id.hex())); }
 
@@ -18,11 +16,6 @@ constexpr size_t kListPageBytes = size_t{4} << 20;
 Task<bool> is_announced_at_majority(Quorum& quorum, Hash id) {
   const View view = co_await quorum.read_summaries({announcement(id).key()});
   co_return view.held.size() - std::ranges::count(view.held, 0U, &std::vector<Record>::size) >= kMajority;
-}
-
-JobState state_of(Outcome::Kind kind) {
-  if (kind == Outcome::SAVED) return SAVED;
-  return kind == Outcome::CANCELLED ? CANCELLED : FAILED;
 }
 
 }  // namespace
@@ -35,7 +28,8 @@ Task<JobView> JobService::read_for(const net::Identity& identity, Hash id, bool 
   JobView seen = co_await read_job(quorum_, id);
   if (!seen.job && !seen.deleted) seen.view.require_certain();
   // A tombstone of release 0.3.0 or before names no user.
-  const JobRecord remains = seen.view.get<JobRecord>(Kind::kTombstone, id).value_or(JobRecord());
+  const JobRecord remains =
+      seen.view.get<JobRecord>(Kind::kTombstone, submission_of(id)).value_or(JobRecord());
   if (!remains.user().empty() && !may_see(identity, remains)) no_such_job(id);
   if (seen.job && !may_see(identity, *seen.job)) no_such_job(id);
   if (seen.job && !followed && !may_show(seen.view, *seen.job)) throw_uncertain();
@@ -104,13 +98,15 @@ JobStatus JobService::status_of(const Hash& id, const JobRecord& job, const std:
     status.mutable_progress()->set_result_bytes(
         std::max(bytes_in(key_of(Kind::kPreview, id)), bytes_in(key_of(Kind::kPrinted, id))));
   }
-  if (!outcome) dispatcher_.describe(id, status);
+  if (is_sweep(id)) add_tally(id, status);
+  if (!is_finished(status.state())) dispatcher_.describe(id, status);
   status.mutable_stats()->set_compile_seconds(job.compile_seconds());
   return status;
 }
 
-Reply JobService::report(const Hash& id, const JobView& seen, bool waiting) const {
-  const JobRecord& job = seen.job.value();
+Task<Reply> JobService::report(Hash id, const JobView& seen, bool waiting) {
+  if (is_sweep(id)) co_return co_await report_sweep(id, seen, waiting);
+  const JobRecord job = co_await own_record(quorum_, id, seen.job.value());
   // Either answer denies that there is a saved result, except to a client that will ask again anyway.
   if (seen.outcome ? seen.outcome->kind() < Outcome::PROGRAM_FAILURE : !waiting) {
     seen.view.require_certain(job.witnesses());
@@ -123,19 +119,25 @@ Reply JobService::report(const Hash& id, const JobView& seen, bool waiting) cons
     Progress& progress = *reply.mutable_jobs(0)->mutable_progress();
     progress.set_result_bytes(std::max(progress.result_bytes(), printed->rank()));
   }
-  return reply;
+  co_return reply;
 }
 
 Task<Reply> JobService::status(const net::Identity& identity, const GetStatus& request) {
   const Hash id = Hash::from_bytes(request.job());
+  if (is_sweep(id)) {
+    const JobIndex::Entry* known =
+        request.linger() && co_await succeeds(index_.update()) ? index_.find(id) : nullptr;
+    if (known != nullptr && !known->final_state()) co_await dispatcher_.await_end(id, kLinger);
+    co_return co_await report(id, co_await look_up(identity, id, request.followed()), request.linger());
+  }
   // The job may have ended without this replica having room to note it.
   if (request.linger() && ledger_.room() == Room::kLast) {
     const JobView seen = co_await look_up_whole(identity, id, request.followed());
-    if (seen.outcome) co_return report(id, seen, true);
+    if (seen.outcome) co_return co_await report(id, seen, true);
   }
   if (request.linger()) co_await dispatcher_.await_end(id, kLinger);
   const JobView seen = co_await look_up_whole(identity, id, request.followed());
-  Reply reply = report(id, seen, request.linger());
+  Reply reply = co_await report(id, seen, request.linger());
   if (seen.outcome && seen.outcome->kind() != Outcome::SAVED && seen.lease &&
       !ledger_.has(Kind::kPreview, id) && dispatcher_.lists_node_of(*seen.lease)) {
     const uint64_t bytes = co_await bytes_on_their_way(id, *seen.lease);
@@ -156,95 +158,10 @@ Task<uint64_t> JobService::bytes_on_their_way(Hash id, Lease lease) {
   co_return printed == nullptr ? 0 : printed->rank();
 }
 
-Task<Reply> JobService::list(const net::Identity& identity, const Page& page) {
-  Reply reply;
-  // The page must be made in the life that has caught up.
-  reply.set_incomplete(!co_await merger_.catch_up());
-  std::vector<Record> summaries;
-  if (page.key().empty()) {
-    summaries = ledger_.scan(prefix_of(Kind::kJob) + page.id_prefix(), page.after(), kListPageJobs);
-    reply.set_more(summaries.size() == kListPageJobs);
-  } else {
-    for (Record& summary : co_await keys_.find(identity, page.key())) {
-      if (kind_of(summary.key()) == Kind::kJob) {
-        if (summary.key() > page.after()) summaries.push_back(std::move(summary));
-      } else if (const auto deleted = ledger_.get_as<JobRecord>(summary.key());
-                 deleted && may_see(identity, *deleted)) {
-        reply.add_users_of_deleted(deleted->user());
-        reply.add_ids_of_deleted(bytes_of(folder_of(summary.key())));
-      }
-    }
-    reply.set_has_forgotten_keys(keys_.has_forgotten_keys(identity));
-    std::ranges::sort(summaries, {}, [](const Record& summary) { return summary.key(); });
-  }
-  std::vector<Record> unshared;
-  size_t bytes = 0;
-  for (const Record& summary : summaries) {
-    if (bytes >= kListPageBytes) {
-      reply.set_more(true);
-      break;
-    }
-    reply.set_next_page(summary.key());
-    const Hash id = folder_of(summary.key());
-    const auto job = ledger_.get_as<JobRecord>(summary.key());
-    if (!job || !may_see(identity, *job)) continue;
-    const std::optional<Record> stored = ledger_.get(key_of(Kind::kOutcome, id));
-    const std::optional<Outcome> outcome = outcome_in(stored ? &*stored : nullptr);
-    const auto lease = ledger_.get_as<Lease>(key_of(Kind::kLease, id));
-    // Those reads may have met its deletion.
-    if (ledger_.has(Kind::kTombstone, id)) continue;
-    if (stored && !ledger_.is_shared(stored->key())) unshared.push_back(*stored);
-    *reply.add_jobs() = status_of(id, *job, lease, outcome);
-    reply.mutable_jobs()->rbegin()->mutable_stats()->clear_log();
-    reply.mutable_jobs()->rbegin()->mutable_stats()->clear_profile();
-    bytes += reply.jobs().rbegin()->ByteSizeLong();
-  }
-  if (!unshared.empty()) co_await share_outcomes(reply, std::move(unshared));
-  if (reply.incomplete()) co_await drop_uncertain(reply);
-  co_return reply;
-}
-
-// Where full disks have no room for one, its job is shown as a look-up would, or else is left out.
-Task<> JobService::share_outcomes(Reply& page, std::vector<Record> unshared) {
-  if (co_await succeeds(quorum_.write(unshared))) co_return;
-  for (const Record& outcome : unshared) {
-    const Hash id = folder_of(outcome.key());
-    JobView seen = co_await read_job(quorum_, id);
-    const bool is_safe = co_await succeeds(write_back(quorum_, id, seen));
-    if (!is_safe && !seen.view.has_full_disk()) unavailable("a majority of the replicas is unreachable");
-    auto& jobs = *page.mutable_jobs();
-    const auto listed = std::ranges::find(jobs, id.view(), &JobStatus::id);
-    if (is_safe && seen.job && seen.view.certain(seen.job->witnesses())) {
-      *listed = status_of(id, *seen.job, seen.lease, seen.outcome);
-      listed->mutable_stats()->clear_log();
-    } else {
-      jobs.erase(listed);
-      if (!seen.deleted) page.set_incomplete(true);
-    }
-  }
-}
-
-Task<> JobService::drop_uncertain(Reply& page) {
-  std::vector<std::string> tombstones;
-  for (const JobStatus& job : page.jobs())
-    tombstones.push_back(key_of(Kind::kTombstone, Hash::from_bytes(job.id())));
-  View view = co_await quorum_.read(std::move(tombstones));
-  // A list also denies outcomes.
-  for (Standing& answer : view.answers) answer.clear_is_heir();
-  const auto dropped = std::ranges::remove_if(*page.mutable_jobs(), [&](const JobStatus& status) {
-    const Hash id = Hash::from_bytes(status.id());
-    const auto job = ledger_.get_as<JobRecord>(key_of(Kind::kJob, id));
-    return !job || view.find(Kind::kTombstone, id) != nullptr || !may_show(view, *job);
-  });
-  page.mutable_jobs()->erase(dropped.begin(), dropped.end());
-}
-
 Task<JobRecord> JobService::fetch_job(const net::Identity& identity, Hash id) {
-  const std::optional<Record> stored = co_await quorum_.fetch(key_of(Kind::kJob, id));
-  if (!stored) no_such_job(id);
-  auto job = decode<JobRecord>(stored->value());
-  if (!may_see(identity, job)) no_such_job(id);
-  co_return job;
+  std::optional<JobRecord> job = co_await fetch_record(quorum_, id);
+  if (!job || !may_see(identity, *job)) no_such_job(id);
+  co_return std::move(*job);
 }
 
 Task<std::optional<std::string>> JobService::find_chunk(const Manifest& manifest, uint64_t index) {
@@ -272,28 +189,23 @@ Task<Reply> JobService::input_chunk(const GetChunk& request) {
 
 Task<> JobService::put_result(PutChunk& request) {
   const Hash id = Hash::from_bytes(request.folder());
-  Outcome failure;
-  try {
-    shares_.require_room_for_job(id);
-  } catch (const StoreError& error) {
-    if (error.worth_retrying()) throw;
-    failure.set_kind(Outcome::CLUSTER_FAILURE);
-    failure.set_error(fmt::format("out of disk: {}", error.what()));
-  }
-  if (failure.error().empty()) {
+  const std::optional<Outcome> failure = shares_.excess_of(id);
+  if (!failure) {
     std::vector<Record> records;
     records.push_back(chunk_record(id, std::move(*request.mutable_data())));
     records.push_back(place_record(records.front(), request.index()));
     co_return co_await quorum_.write(std::move(records));
   }
-  co_await settle(quorum_, id, failure);
-  refuse("{}", failure.error());
+  co_await settle(quorum_, id, *failure);
+  refuse("{}", failure->error());
 }
 
 Task<Reply> JobService::save(const Save& request) {
   if (co_await has_lost_chunks(quorum_, request.outcome().result()))
     reject("a part of the result has been lost");
   const Hash id = Hash::from_bytes(request.job());
+  if (is_sweep(id)) refuse("only its rows end a sweep");
+  if (is_row(id)) co_await require_room_for_rows(id);
   co_await settle(quorum_, id, request.outcome(), request.attempt());
   co_return co_await witnesses_.copy_of(id);
 }
@@ -312,8 +224,8 @@ Task<Reply> JobService::result_chunk(const net::Identity& identity, const GetChu
   const Hash id = Hash::from_bytes(request.job());
   // The outcome of a large result is large too, so each chunk reads only the tombstone from a majority.
   const JobRecord job = co_await fetch_job(identity, id);
-  const View view = co_await quorum_.read({key_of(Kind::kTombstone, id)});
-  if (view.find(Kind::kTombstone, id) != nullptr) deleted_job(id);
+  const View view = co_await quorum_.read({tombstone_key(id)});
+  if (!view.records.empty()) deleted_job(id);
   if (!request.followed() && !may_show(view, job)) throw_uncertain();
   if (request.of_input()) co_return co_await chunk_of(job.input(), request.index());
   std::optional<Outcome> outcome = ledger_.get_as<Outcome>(key_of(Kind::kOutcome, id));
@@ -352,7 +264,7 @@ Task<Reply> JobService::unsaved_output(const JobView& seen, const GetOutput& req
 Task<Reply> JobService::output(const net::Identity& identity, const GetOutput& request) {
   const Hash id = Hash::from_bytes(request.job());
   const JobView seen = co_await look_up_whole(identity, id, request.followed());
-  Reply reply = report(id, seen, true);
+  Reply reply = co_await report(id, seen, true);
   Reply source;
   if (reply.jobs(0).state() == SAVED) {
     source.mutable_result()->Swap(reply.mutable_result());
@@ -377,7 +289,7 @@ Task<Reply> JobService::output(const net::Identity& identity, const GetOutput& r
 
 Task<Reply> JobService::submitted(const net::Identity& identity, Hash id) {
   Reply reply;
-  *reply.mutable_job() = (co_await look_up(identity, id)).job.value();
+  *reply.mutable_job() = co_await own_record(quorum_, id, (co_await look_up(identity, id)).job.value());
   reply.mutable_job()->set_program(co_await read_program(quorum_, reply.job()));
   co_return reply;
 }
@@ -404,12 +316,20 @@ Task<Reply> JobService::cancel(const net::Identity& identity, Hash id) {
   const JobView seen = co_await look_up(identity, id);
   // Its answer may have to deny a result.
   if (!seen.outcome) seen.view.require_certain(seen.job.value().witnesses());
+  if (is_sweep(id)) {
+    co_await index_.update();
+    const JobIndex::Entry* known = index_.find(id);
+    // The outcomes that say so may be here alone.
+    if (known == nullptr || !known->final_state() || !co_await succeeds(share_rows(id)))
+      co_await dispatcher_.cancel_sweep(id, {});
+    co_return co_await report(id, co_await look_up(identity, id), false);
+  }
   co_await dispatcher_.await_last_snapshot(id);
   Outcome outcome;
   outcome.set_kind(Outcome::CANCELLED);
   *outcome.mutable_stats() = status_of(id, seen.job.value(), seen.lease, std::nullopt).stats();
   co_await settle(quorum_, id, std::move(outcome));
-  co_return report(id, co_await look_up(identity, id), false);
+  co_return co_await report(id, co_await look_up(identity, id), false);
 }
 
 Task<Reply> JobService::read_clocks(const Clock& client) {
@@ -427,6 +347,7 @@ Task<std::optional<JobRecord>> JobService::remove(const net::Identity& identity,
   const Hash id = Hash::from_bytes(request.job());
   // The records that are about to go need no second copy, for which there may be no room.
   JobView seen = co_await read_for(identity, id);
+  if (is_row(id) && seen.job) reject("a row can only be deleted with the rest of its sweep");
   if (const auto remains = seen.view.get<JobRecord>(Kind::kTombstone, id)) {
     co_await quorum_.write_back(seen.view);
     co_await finish_removal(*remains);
@@ -434,7 +355,17 @@ Task<std::optional<JobRecord>> JobService::remove(const net::Identity& identity,
     deleted_job(id);
   }
   if (!seen.job || !seen.outcome) seen = co_await look_up(identity, id);
-  if (!seen.outcome) {
+  Stats stats = seen.outcome.value_or(Outcome()).stats();
+  bool has_ended = seen.outcome.has_value();
+  if (is_sweep(id)) {
+    // On full disks, this replica's own count must do.
+    co_await index_.update();
+    JobStatus status = status_of(id, seen.job.value(), std::nullopt, seen.outcome);
+    if (!is_finished(status.state())) status = (co_await report_sweep(id, seen, false)).jobs(0);
+    stats = status.stats();
+    has_ended = is_finished(status.state());
+  }
+  if (!has_ended) {
     seen.view.require_certain(seen.job.value().witnesses());
     reject("job {} has not finished: cancel it first", id.hex());
   }
@@ -447,7 +378,7 @@ Task<std::optional<JobRecord>> JobService::remove(const net::Identity& identity,
   remains.set_user(seen.job.value().user());
   remains.set_key(seen.job->key());
   *remains.mutable_witnesses() = seen.job->witnesses();
-  remains.set_cpu_seconds(cpu_seconds_of_all_runs(seen.outcome->stats()));
+  remains.set_cpu_seconds(cpu_seconds_of_all_runs(stats));
   if (const std::optional<Hash> upload = upload_of(*seen.job))
     remains.mutable_input()->set_folder(bytes_of(*upload));
   co_await quorum_.write(make_record(key_of(Kind::kTombstone, id), 0, remains.SerializeAsString()));

@@ -7,6 +7,7 @@
 
 #include "store/services/disk_shares.h"
 #include "store/services/dispatcher.h"
+#include "store/services/job_index.h"
 #include "store/services/key_index.h"
 #include "store/services/witness_service.h"
 
@@ -19,17 +20,20 @@ inline bool may_see(const net::Identity& identity, const JobRecord& job) {
 class JobService {
  public:
   JobService(Executor& executor, Ledger& ledger, Merger& merger, Quorum& quorum, Dispatcher& dispatcher,
-             DiskShares& shares, WitnessService& witnesses)
+             DiskShares& shares, WitnessService& witnesses, JobIndex& index)
       : ledger_(ledger),
         merger_(merger),
         quorum_(quorum),
         dispatcher_(dispatcher),
         shares_(shares),
         witnesses_(witnesses),
+        index_(index),
         keys_(executor, ledger, quorum) {}
 
   Task<Reply> status(const net::Identity& identity, const GetStatus& request);
   Task<Reply> list(const net::Identity& identity, const Page& page);
+  // Some rows of a sweep, in order. `more` means that others follow.
+  Task<Reply> rows(const net::Identity& identity, const GetRows& request);
   Task<Reply> result_chunk(const net::Identity& identity, const GetChunk& request);
   // The job's status, and some of what it has printed after the offset. `more` means that some is on its way.
   Task<Reply> output(const net::Identity& identity, const GetOutput& request);
@@ -47,8 +51,11 @@ class JobService {
   // Refuses a result whose chunks have been lost, so that the job runs again. The reply has the records that
   // the root is to keep: see Note [Third copies].
   Task<Reply> save(const Save& request);
+  // It leaves out the rows that have ended meanwhile, and those that save() would refuse.
+  Task<> save_rows(const SaveRows& request);
   Task<> put_remains(const Attempt& remains);
 
+  // A sweep's is as of the index's last update.
   [[nodiscard]] JobStatus status_of(const Hash& id, const JobRecord& job, const std::optional<Lease>& lease,
                                     const std::optional<Outcome>& outcome) const;
 
@@ -60,12 +67,23 @@ class JobService {
   // Likewise, but a result that has lost chunks is first taken back.
   Task<JobView> look_up_whole(const net::Identity& identity, Hash id, bool followed);
   Task<> renew_if_lost(Hash id, const JobView& seen, bool& is_stale);
-  [[nodiscard]] Reply report(const Hash& id, const JobView& seen, bool waiting) const;
+  Task<Reply> report(Hash id, const JobView& seen, bool waiting);
   [[nodiscard]] bool may_show(const View& view, const JobRecord& job) const;
   Task<uint64_t> bytes_on_their_way(Hash id, Lease lease);
   Task<Reply> unsaved_output(const JobView& seen, const GetOutput& request);
+  // In job_service_list.cc.
+  Task<std::vector<Hash>> find_named(const net::Identity& identity, const Page& page, Reply& reply);
+  [[nodiscard]] std::vector<Hash> find_newest(const net::Identity& identity, const Page& page,
+                                              Reply& reply) const;
   Task<> share_outcomes(Reply& page, std::vector<Record> unshared);
   Task<> drop_uncertain(Reply& page);
+  // In job_service_rows.cc.
+  void add_tally(const Hash& sweep, JobStatus& status) const;
+  Task<Reply> report_sweep(Hash id, const JobView& seen, bool waiting);
+  Task<> share_rows(Hash sweep);
+  // Fails the row's sweep instead, if its user has no room.
+  Task<> require_room_for_rows(Hash row);
+
   Task<> finish_removal(JobRecord remains);
   Task<JobRecord> fetch_job(const net::Identity& identity, Hash id);
   Task<std::optional<std::string>> find_chunk(const Manifest& manifest, uint64_t index);
@@ -77,6 +95,7 @@ class JobService {
   Dispatcher& dispatcher_;
   DiskShares& shares_;
   WitnessService& witnesses_;
+  JobIndex& index_;
   KeyIndex keys_;
 };
 

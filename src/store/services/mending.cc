@@ -61,7 +61,7 @@ Task<bool> take_back_lost_result(Quorum& quorum, Hash id, const JobView& seen) {
 Task<bool> take_back(Quorum& quorum, Hash id, const JobView& seen) {
   const JobRecord& job = seen.job.value();
   const Outcome& outcome = seen.outcome.value();
-  if (co_await has_lost_chunks(quorum, job.input())) co_return false;
+  if (co_await has_lost_chunks(quorum, with_pages(job.input(), job.rows()))) co_return false;
   if (job.program().empty()) {
     if (!co_await quorum.fetch(key_of(Kind::kProgram, Hash::from_bytes(job.input().folder()))))
       co_return false;
@@ -75,6 +75,8 @@ Task<bool> take_back(Quorum& quorum, Hash id, const JobView& seen) {
     if (co_await has_lost_chunks(quorum, manifest)) co_return false;
   }
   if (co_await has_tombstone(quorum, id)) co_return false;
+  // It would have that outcome, and not run.
+  if (is_row(id) && seen.view.find(Kind::kOutcome, submission_of(id)) != nullptr) co_return false;
 
   // The job has its limits anew.
   if (seen.lease) {

@@ -105,8 +105,7 @@ Task<SnapshotService::Slots> SnapshotService::list(Hash job, bool must_be_sure) 
 
 Task<SnapshotService::Slots> SnapshotService::list_for_root(Hash job) {
   if (Slots slots = co_await list(job); !slots.empty()) co_return slots;
-  const std::optional<Record> record = co_await quorum_.fetch(key_of(Kind::kJob, job));
-  const std::string resumed = record ? decode<JobRecord>(record->value()).resumes() : std::string();
+  const std::string resumed = (co_await fetch_record(quorum_, job)).value_or(JobRecord()).resumes();
   if (resumed.empty()) co_return Slots();
   Slots bequest = co_await list(Hash::from_bytes(resumed));
   if (!co_await bequeath(std::move(bequest), job)) unavailable("the job's output is still being copied");
@@ -127,7 +126,8 @@ Task<SnapshotService::Slots> SnapshotService::bequest_for(std::string user, cons
   if (!seen.deleted) seen.view.require_certain(seen.job.value_or(JobRecord()).witnesses());
   if (!seen.job || seen.job->user() != user) reject("{}", no_such_job_message(job.hex()));
   if (!seen.outcome) reject("job {} has not stopped: cancel it first", job.hex());
-  if (!is_same_work(*seen.job, commit)) refuse("a job can resume only one with the same program and input");
+  if (commit.has_rows() || !is_same_work(co_await own_record(quorum_, job, *seen.job), commit))
+    refuse("a job can resume only one with the same program and input");
   Slots slots;
   if (seen.outcome->kind() < Outcome::PROGRAM_FAILURE) slots = co_await list(job, /*must_be_sure=*/true);
   if (slots.empty()) reject("job {} has no snapshot to go on from", job.hex());
@@ -170,8 +170,8 @@ Task<bool> SnapshotService::is_folder_unused(Hash job) {
       std::ranges::any_of(ledger_.scan(prefix_of(Kind::kSnapshot)), names_it))
     co_return false;
   // A restore of the replicas has undone it, and another may yet bring it back.
-  if (merger_.merged() && !ledger_.has_ended(job) && !ledger_.has(Kind::kJob, job) &&
-      !co_await quorum_.fetch(key_of(Kind::kJob, job)))
+  if (merger_.merged() && !ledger_.has_ended(job) && !ledger_.has(Kind::kJob, submission_of(job)) &&
+      !co_await fetch_record(quorum_, job))
     co_return co_await has_outlived(slot_key(job, 0, kOrphanMark));
   if (!merger_.merged() || !ledger_.has_ended(job))
     unavailable("this replica cannot tell whether the job has ended");
@@ -219,8 +219,8 @@ Task<> SnapshotService::sweep_job(Hash job) {
   const Outcome::Kind outcome = ledger_.outcome_of(job);
   const uint64_t round = round_of(ledger_.summary(key_of(Kind::kOutcome, job)).value_or(Record()));
   if (outcome == Outcome::NONE) {
-    if (ledger_.has(Kind::kJob, job)) co_return;
-    if (co_await quorum_.fetch(key_of(Kind::kJob, job))) co_return;
+    if (ledger_.has(Kind::kJob, submission_of(job))) co_return;
+    if (co_await fetch_record(quorum_, job)) co_return;
   }
   if (outcome < Outcome::PROGRAM_FAILURE &&
       !co_await has_outlived(slot_key(job, round, outcome == Outcome::NONE ? kOrphanMark : kStopMark)))

@@ -68,12 +68,14 @@ uint64_t SubmitService::stamp(uint64_t client_ms, const View& view) const {
 
 // A job that has been saved needs only its result, or else all that makes it again.
 Task<Mended> SubmitService::mend(const Commit& request, Hash upload, const JobView& seen) {
-  if (!seen.job) co_return co_await mend_chunks(quorum_, request.input(), upload, upload);
+  if (!seen.job)
+    co_return co_await mend_chunks(quorum_, with_pages(request.input(), request.rows()), upload, upload);
   const JobRecord& job = *seen.job;
   const Hash folder = Hash::from_bytes(job.input().folder());
   // Up to release 0.3.0, a job's record could be written after its upload had been swept.
   Mended mended = Mended::kLost;
-  if (!co_await uploads_.is_gone(job)) mended = co_await mend_chunks(quorum_, job.input(), folder, upload);
+  if (!co_await uploads_.is_gone(job))
+    mended = co_await mend_chunks(quorum_, with_pages(job.input(), job.rows()), folder, upload);
   if (mended == Mended::kWhole && job.program().empty()) {
     const std::string key = key_of(Kind::kProgram, folder);
     std::optional<Record> program = co_await quorum_.fetch(key);
@@ -119,6 +121,7 @@ JobRecord SubmitService::describe(const net::Identity& identity, const Commit& r
   job.set_key(request.key());
   job.set_label(request.label());
   job.set_resumes(request.resumes());
+  if (request.has_rows()) *job.mutable_rows() = request.rows();
   job.set_coordinator(peers_.self());
   for (const Standing& answer : seen.view.answers) job.add_witnesses(answer.life());
   return job;
@@ -219,6 +222,8 @@ Task<> SubmitService::require_same_work(Hash id, const JobRecord& job, Commit re
 
 Task<Reply> SubmitService::commit(const net::Identity& identity, const Commit& request) {
   const Hash id = job_id(acting_user(identity, request.user()), request);
+  if (!request.has_rows() && has_sweep_mark(id))
+    refuse("its id would be a sweep's: submit it with another --id");
   const JobView seen = co_await read_job(quorum_, id);
   if (seen.deleted) refuse_deleted(id);
   // A key that was used before may name a job that was deleted, and is older than the lives that answered.

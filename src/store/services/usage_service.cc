@@ -3,7 +3,8 @@
 namespace lazuli::store {
 namespace {
 
-constexpr size_t kPageRecords = 1024;
+constexpr size_t kJobsBetweenPauses = 256;
+constexpr Duration kPause = 100us;
 
 JobStatus public_part(const JobStatus& status) {
   JobStatus part;
@@ -22,20 +23,25 @@ JobStatus public_part(const JobStatus& status) {
 Task<Reply> UsageService::answer(const net::Identity& identity, const GetUsage& request) {
   Reply reply;
   reply.set_incomplete(!co_await merger_.catch_up());
-  // A page has the jobs and the tombstones of one range of ids, so a deletion moves nothing between pages.
-  std::set<Hash> ids;
-  for (const Kind kind : {Kind::kJob, Kind::kTombstone}) {
-    if (kind == Kind::kTombstone && request.jobs() != GetUsage::ALL) continue;
-    for (const Record& summary :
-         ledger_.scan(prefix_of(kind), prefix_of(kind) + request.after(), kPageRecords))
-      ids.insert(folder_of(summary.key()));
-  }
-  while (ids.size() > kPageRecords) ids.erase(std::prev(ids.end()));
-  reply.set_more(ids.size() == kPageRecords);
-  for (const Hash& id : ids) {
-    reply.set_next_page(bytes_of(id));
-    if (request.jobs() == GetUsage::ALL || !ledger_.has_ended(id))
-      count(id, identity, *reply.mutable_usage());
+  co_await index_.update();
+  std::map<std::string, Usage::Account> users;
+  if (request.jobs() == GetUsage::ALL) users = index_.users();
+  std::vector<Hash> unfinished;
+  index_.visit_before(JobIndex::kAfterAll, [&](const JobIndex::Place& place, const JobIndex::Entry& job) {
+    if (!job.final_state()) {
+      unfinished.push_back(place.second);
+    } else if (request.jobs() == GetUsage::ALL) {
+      Usage::Account& account = users[*job.user];
+      account.set_jobs(account.jobs() + 1);
+      account.set_cpu_seconds(account.cpu_seconds() + job.cpu_seconds);
+    }
+    return true;
+  });
+  std::erase_if(users, [](const auto& user) { return user.second.jobs() == 0; });
+  reply.mutable_usage()->mutable_users()->insert(users.begin(), users.end());
+  for (size_t done = 0; done < unfinished.size();) {
+    count(unfinished[done], identity, *reply.mutable_usage());
+    if (++done % kJobsBetweenPauses == 0) co_await executor_.sleep(kPause);
   }
   co_return reply;
 }

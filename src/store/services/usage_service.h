@@ -10,17 +10,19 @@ namespace lazuli::store {
 
 class UsageService {
  public:
-  UsageService(Ledger& ledger, Merger& merger, const JobService& jobs)
-      : ledger_(ledger), merger_(merger), jobs_(jobs) {}
+  UsageService(Executor& executor, Ledger& ledger, Merger& merger, JobIndex& index, const JobService& jobs)
+      : executor_(executor), ledger_(ledger), merger_(merger), index_(index), jobs_(jobs) {}
 
-  // One page. Throws StoreError.
+  // Throws StoreError.
   Task<Reply> answer(const net::Identity& identity, const GetUsage& request);
 
  private:
   void count(const Hash& id, const net::Identity& identity, Usage& usage);
 
+  Executor& executor_;
   Ledger& ledger_;
   Merger& merger_;
+  JobIndex& index_;
   const JobService& jobs_;
 };
 

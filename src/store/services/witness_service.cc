@@ -59,6 +59,8 @@ Task<bool> WitnessService::is_on_all(std::string key) {
 
 Task<Reply> WitnessService::copy_of(Hash job) {
   Reply reply;
+  // There may be a million, and one that is lost runs again.
+  if (is_row(job)) co_return reply;
   const bool is_outcome_on_all = co_await is_on_all(key_of(Kind::kOutcome, job));
   const JobView seen = co_await read_job(quorum_, job);
   if (!seen.job || !seen.outcome) co_return reply;
@@ -85,16 +87,16 @@ Task<Reply> WitnessService::hear(const Testimony& testimony) {
     if (!is_key(record.key())) refuse("a record is malformed");
   }
   const Hash job = Hash::from_bytes(testimony.subject());
-  std::set<std::string> keys{key_of(Kind::kJob, job), key_of(Kind::kOutcome, job),
-                             key_of(Kind::kTombstone, job)};
+  std::set<std::string> keys{key_of(Kind::kJob, job), key_of(Kind::kOutcome, job), tombstone_key(job),
+                             key_of(Kind::kOutcome, submission_of(job))};
   std::set<std::string> bulky;
   for (const Record& record : testimony.records())
     (is_bulky(kind_of(record.key())) ? bulky : keys).insert(record.key());
   const View view = co_await quorum_.read_from_all({keys.begin(), keys.end()});
   Reply reply;
-  if (view.find(Kind::kTombstone, job) != nullptr) co_return reply;
+  if (view.records.contains(tombstone_key(job))) co_return reply;
   if (!testimony.records().empty() && has_later_job(view, testimony)) co_return reply;
-  if (view.find(Kind::kOutcome, job) == nullptr) {
+  if (view.find(Kind::kOutcome, job) == nullptr && view.find(Kind::kOutcome, submission_of(job)) == nullptr) {
     view.require_certain();
     loss_alarm_.raise();
     reply.set_results_may_be_lost(true);

@@ -4,7 +4,7 @@
 namespace lazuli::store {
 namespace {
 
-TEST(Usage, AJobThatIsDeletedBetweenTwoPagesCountsOnce) {
+TEST(Usage, AJobThatIsDeletedWhileOthersAreCountedCountsOnce) {
   constexpr size_t kJobs = 1100;
   DataWorld world;
   std::set<Hash> jobs;
@@ -12,18 +12,42 @@ TEST(Usage, AJobThatIsDeletedBetweenTwoPagesCountsOnce) {
   world.network.run_for(1min);
   Request request;
   request.mutable_get_usage()->set_jobs(GetUsage::ALL);
-  size_t counted = 0;
-  for (bool more = true; more;) {
-    const Reply page = ask(world, request);
-    counted += page.usage().users().at("operator").jobs();
-    for (const Hash job : {*jobs.begin(), *jobs.rbegin()}) {
-      world.run(world.admin(), world.admin().session->remove(job));
-      jobs.erase(job);
-    }
-    request.mutable_get_usage()->set_after(page.next_page());
-    more = page.more();
+  for (int round = 0; round < 20; ++round) {
+    const World::User deleter = world.connect();
+    world.spawn(deleter, deleter.session->remove(jobs.extract(jobs.begin()).value()));
+    world.network.run_for(round * 300us);
+    EXPECT_EQ(ask(world, request).usage().users().at("operator").jobs(), kJobs);
   }
-  EXPECT_EQ(counted, kJobs);
+  world.restart_all();
+  EXPECT_EQ(ask(world, request).usage().users().at("operator").jobs(), kJobs);
+}
+
+TEST(Lists, HaveOnlyTheJobsThatWereAskedFor) {
+  DataWorld world;
+  const World::User ada = world.connect(world.add_user("ada"));
+  const Hash endless = world.submit({.text = "forever"}, ada);
+  std::vector<Hash> jobs;
+  for (int job = 0; job < 600; ++job)
+    jobs.push_back(world.submit({.text = job % 100 == 0 ? "error" : "plain"}));
+  world.network.run_for(1min);
+  const auto list = [&](JobFilter filter, const World::User& user) {
+    std::vector<Hash> ids;
+    for (const JobStatus& job : world.run(user, user.session->list(filter)).jobs)
+      ids.push_back(Hash::from_bytes(job.id()));
+    return ids;
+  };
+  const auto reads = [&] { return world.store.disk(0).table().reads; };
+  const World::User admin = world.connect_only_to(0);
+  const uint64_t reads_before = reads();
+  EXPECT_THAT(list({.states = {RUNNING}}, admin), testing::ElementsAre(endless));
+  EXPECT_THAT(list({.user = "ada"}, admin), testing::ElementsAre(endless));
+  EXPECT_THAT(list({.states = {FAILED, QUEUED}, .last = 2}, admin),
+              testing::ElementsAre(jobs[400], jobs[500]));
+  EXPECT_THAT(list({.label = "none"}, admin), testing::IsEmpty());
+  EXPECT_LT(reads() - reads_before, 100);
+  EXPECT_EQ(list({.last = 300}, admin), std::vector(jobs.begin() + 300, jobs.end()));
+  EXPECT_THAT(list({.last = 1}, ada), testing::ElementsAre(endless));
+  EXPECT_THAT(list({.user = "operator"}, ada), testing::IsEmpty());
 }
 
 TEST(Clocks, AWrongOneThatTheClientSharesWithAReplicaReordersNothing) {

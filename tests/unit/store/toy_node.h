@@ -1,7 +1,8 @@
 // A node and a compiler for the store's tests. A toy program's text is a list of words:
 //   "wrong" does not compile; "input" reads its input; "error" fails; "forever" never ends;
 //   "wide" takes turns with other wide jobs on all nodes; "large" needs over half of a node's memory.
-// Its arguments are the size of its output and its running time in milliseconds, when it runs alone.
+// Its arguments are the size of its output and its running time in milliseconds, when it runs alone. With a
+// third, it fails.
 #pragma once
 
 #include <map>
@@ -244,7 +245,7 @@ class ToyNode : public net::Process, NodeLink::Listener {
   }
 
   bool finish(const Hash& job, Run& run) {
-    if (says(run.block, "error")) {
+    if (says(run.block, "error") || run.order.arguments_size() > 2) {
       link_.fail(job, Blame::kProgram, "divide by zero", {});
       return true;
     }

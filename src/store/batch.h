@@ -1,0 +1,30 @@
+// Note [Batches]
+// To start a job and save it costs the replicas several round trips and synced writes. So the order for a
+// short row, the carrier, names further rows, its followers. The node runs these one after another, and saves
+// all their outcomes in one write. To the replicas, that is one job which runs until the batch has been
+// saved.
+//
+// A follower has no lease and makes no reports, so nothing is owed for it. If its batch ends without its
+// outcome, for whatever reason, it is simply free again. A batch ends early once it has lasted too long, or
+// its row has been stopped or given back. A follower that is still running then begins to report, and so
+// becomes an ordinary job: see Dispatcher::on_report. Its attempt is lower than any that a replica orders
+// for a row, so a root that was ordered always replaces it.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+#include "store/limits.h"
+
+namespace lazuli::store {
+
+inline constexpr Duration kUsualBatch = 500ms;
+inline constexpr Duration kLongestBatch = 2 * kUsualBatch;
+inline constexpr size_t kMostFollowers = 255;
+inline constexpr uint64_t kLastAttemptOfFollower = kReplicas;
+
+// It names the same replica as the carrier's.
+inline uint64_t attempt_of_follower(uint64_t carriers) { return (carriers - 1) % kReplicas + 1; }
+
+}  // namespace lazuli::store
