@@ -104,6 +104,13 @@ class Heap {
   Value make_word(int64_t word);
   // Old room for several small objects, or for one of any size. The caller fills it, its pointers by write().
   uint64_t* allocate_words(size_t words) { return allocate_old(words); }
+  // Likewise, a chunk in which the caller lays out so many words of objects that will live. It may leave
+  // holes, and must leave the last kSmallWords.
+  uint64_t* allocate_lasting_chunk(size_t words) {
+    note_lasting(words * kWordBytes);
+    spaces_.old.count(words * kWordBytes);
+    return spaces_.old.allocate_dense_chunk();
+  }
   Value make_bytes(std::string_view bytes);
 
   // So many bytes that the caller has just made old will live, so they bring the next major collection no

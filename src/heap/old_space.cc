@@ -85,6 +85,11 @@ void OldSpace::refill(Buffer& buffer) {
   buffer.end = buffer.top + kChunkWords - kSmallWords;
 }
 
+uint64_t* OldSpace::allocate_dense_chunk() {
+  const std::scoped_lock lock(mutex_);
+  return runs_.emplace_back(Run{take(kChunkWords, nullptr), State::Dense}).words.data();
+}
+
 void OldSpace::take_back_spare(Buffer& buffer) {
   if (!buffer.spare.empty()) free_.add(std::exchange(buffer.spare, {}));
 }

@@ -45,6 +45,8 @@ class OldSpace {
   }
   // Gives it a new chunk.
   void refill(Buffer& buffer);
+  // A whole chunk, whose objects the next major collection leaves in place.
+  uint64_t* allocate_dense_chunk();
 
   Stock& stock() { return stock_; }
   // While memory is tight, no page is stocked and no buffer gets a spare. Both only during a collection.

@@ -16,9 +16,10 @@
 // entries of bales are written as plain objects. Last come the receipts' bytes, in the order of their
 // numbers, each in a frame that begins with its size.
 //
-// The slabs of one *tract* of addresses have consecutive numbers, which stay the same all through a run.
-// Their small objects make one frame, and each large object has frames of its own. So data that has not
-// changed gives the same frames again, and large Bytes do even if they have moved.
+// The slabs of one *tract* of addresses, which in the old space is a chunk, have consecutive numbers. Those
+// stay the same all through a run, and in the next if the tract is loaded into a chunk of its own. Their
+// small objects make one frame, and each large object has frames of its own. So data that has not changed
+// gives the same blobs again, and large Bytes do even if they have moved.
 #pragma once
 
 #include <cstdint>
@@ -27,13 +28,17 @@
 #include <vector>
 
 #include "base/error.h"
+#include "blob/id.h"
 #include "code/abi.h"
+#include "heap/arena.h"
 
 namespace lazuli::snapshot {
 
+using blob::Words;
+
 inline constexpr int kGranuleShift = 14;
 inline constexpr size_t kGranuleWords = (size_t{1} << kGranuleShift) / sizeof(uint64_t);
-inline constexpr size_t kTractSlabs = 8;
+inline constexpr size_t kTractSlabs = heap::kChunkWords / kGranuleWords;
 
 inline constexpr uint64_t kRemoteSlab = UINT32_MAX;
 inline constexpr uint64_t kNear = abi::kBlocksEnd + (uint64_t{1} << kGranuleShift);

@@ -9,18 +9,25 @@
 #include "policy/snapshots.h"
 #include "snapshot/heap_format.h"
 #include "snapshot/overflow.h"
+#include "snapshot/slabs.h"
 
 namespace lazuli::snapshot {
 namespace {
 
 class HeapLoader {
  public:
-  HeapLoader(machine::Machine& machine, Input& in) : machine_(machine), in_(in) {}
+  HeapLoader(machine::Machine& machine, blob::Input& in) : machine_(machine), in_(in) {}
 
   LoadedHeap load(bool spills) {
     read_index(ByteReader(in_.read_sized()));
     const std::vector<FramePlan> frames = plan_frames(sizes_);
     slabs_.resize(2 * sizes_.size());
+    loaded_.recollection.tracts.resize(sizes_.size() / kTractSlabs);
+    size_t words = 0;
+    for (const FramePlan& frame : frames) words += frame.words;
+    is_roomy_ = heap_.old_bytes() + words * sizeof(uint64_t) < heap_.limit_bytes() / 3;
+    for (size_t slab = 0; !spills && slab + kTractSlabs <= sizes_.size(); slab += kTractSlabs)
+      try_own_chunk(slab);
     if (spills) survey(frames);
     for (size_t number = 0; number < frames.size(); ++number) make_room_for(frames[number], number);
     if (overflow_) overflow_->take_arrays();
@@ -89,7 +96,32 @@ class HeapLoader {
     overflow.survey();
   }
 
+  // There each object starts in its former granule, so the tract gives the same blobs again. A sparse one is
+  // not worth the holes, and the collector would soon move it.
+  void try_own_chunk(size_t first_slab) {
+    std::array<size_t, kTractSlabs> starts{};
+    size_t words = 0;
+    size_t end = 0;
+    for (size_t index = 0; const SlabSize& size : std::span(sizes_).subspan(first_slab, kTractSlabs)) {
+      if (size.small_words >= 2 * kGranuleWords || size.large_words >= heap::OldSpace::kLargeWords) return;
+      starts.at(index) = std::max(end, index * kGranuleWords);
+      end = starts.at(index++) + size.small_words + size.large_words;
+      words += size.small_words + size.large_words;
+    }
+    if (end > heap::kChunkWords - heap::kSmallWords || words < heap::kChunkWords / 16 * (is_roomy_ ? 6 : 15))
+      return;
+    check_room(words);
+    uint64_t* const chunk = heap_.allocate_lasting_chunk(words);
+    for (size_t slab = first_slab; const size_t start : starts) {
+      slabs_[2 * slab] = {chunk + start, sizes_[slab].small_words};
+      slabs_[2 * slab + 1] = {chunk + start + sizes_[slab].small_words, sizes_[slab].large_words};
+      ++slab;
+    }
+    loaded_.recollection.tracts[first_slab / kTractSlabs] = Tract::address_of(chunk);
+  }
+
   void make_room_for(const FramePlan& frame, size_t number) {
+    if (loaded_.recollection.tracts.at(frame.slab / kTractSlabs) != 0) return;
     if (overflow_ && overflow_->wants(frame)) {
       check_room(frame.offset ? sizes_[frame.slab].large_words : 0);
       overflow_->take(number);
@@ -138,8 +170,10 @@ class HeapLoader {
     machine_.bales().adopt(bale_entries_);
     std::ranges::sort(receipts_, {}, [](Value receipt) { return receipt.raw(0); });
     for (const Value receipt : receipts_) {
-      ByteReader lot(bytes_of(in_.read_frame()));
+      const blob::Id id = in_.next_id();
+      ByteReader lot(blob::bytes_of(in_.read_frame()));
       machine_.bales().cellar().store(lot.raw(lot.word()), receipt);
+      loaded_.recollection.lots.emplace(receipt.raw(0), id);
       check_room(0);
     }
   }
@@ -186,10 +220,11 @@ class HeapLoader {
 
   machine::Machine& machine_;
   heap::Heap& heap_ = machine_.heap();
-  Input& in_;
+  blob::Input& in_;
   std::mutex mutex_;  // For what the threads find.
   std::vector<Value*> young_fields_;
   std::vector<SlabSize> sizes_;
+  bool is_roomy_ = false;
   std::vector<std::span<uint64_t>> slabs_;  // The small objects of each, and then its large one.
   std::optional<Overflow> overflow_;        // It has what those lack.
   std::vector<std::pair<machine::TaskId, machine::SavedTask>> tasks_;
@@ -201,7 +236,7 @@ class HeapLoader {
 
 }  // namespace
 
-LoadedHeap load_heap(machine::Machine& machine, Input& in, bool spills) {
+LoadedHeap load_heap(machine::Machine& machine, blob::Input& in, bool spills) {
   try {
     return HeapLoader(machine, in).load(spills);
   } catch (const std::out_of_range&) {

@@ -5,8 +5,9 @@
 #include <map>
 #include <vector>
 
+#include "blob/stream.h"
 #include "machine/machine.h"
-#include "snapshot/stream.h"
+#include "snapshot/recollection.h"
 
 namespace lazuli::snapshot {
 
@@ -16,10 +17,12 @@ struct LoadedHeap {
   // For each of the writer's Remotes, one that nothing will resolve unless the caller does.
   std::vector<Value> stand_ins;
   std::map<machine::TaskId, machine::TaskId> tasks;  // From the old id. They are weak.
+  // With the catalogue of its files, this lets the next part build on those.
+  Recollection recollection;
 };
 
 // With the evaluators stopped. It never collects. If it throws Error, the machine must not run again.
 // For `spills`, see Note [Overflow].
-LoadedHeap load_heap(machine::Machine& machine, Input& in, bool spills);
+LoadedHeap load_heap(machine::Machine& machine, blob::Input& in, bool spills);
 
 }  // namespace lazuli::snapshot

@@ -8,12 +8,13 @@
 
 namespace lazuli::snapshot {
 
-HeapWriter::HeapWriter(machine::Machine& machine, Replace replace, std::vector<uint64_t>& tracts,
-                       size_t threads)
+HeapWriter::HeapWriter(machine::Machine& machine, Replace replace, Recollection& last, size_t threads)
     : machine_(machine),
       replace_(std::move(replace)),
       threads_(threads),
-      slabs_(tracts),
+      last_(last),
+      intact_(machine.heap(), last, threads),
+      slabs_(last.tracts, std::bind_front(&IntactTracts::recall, &intact_)),
       cells_(machine.cells().save()) {}
 
 uint64_t HeapWriter::keep(Value value) {
@@ -57,8 +58,10 @@ void HeapWriter::push(Value value) {
 
 void HeapWriter::trace() {
   do {
-    while (!pending_.empty()) {
-      for (const Value left : mark_from(std::exchange(pending_, {}), slabs_, threads_)) visit(left);
+    for (std::optional roots = std::exchange(pending_, {}); roots; roots = intact_.follow(slabs_)) {
+      for (; !roots->empty(); roots = std::exchange(pending_, {})) {
+        for (const Value left : mark_from(std::move(*roots), slabs_, threads_)) visit(left);
+      }
     }
   } while (keep_used_cells());
 }
@@ -114,26 +117,52 @@ std::optional<uint64_t> HeapWriter::find(Value value) const {
   return kRemoteSlab << 32 | found->second * sizeof(uint64_t);
 }
 
-size_t HeapWriter::write(Output& out) {
+size_t HeapWriter::write(blob::Output& out) {
   if (remotes_.size() * sizeof(uint64_t) > UINT32_MAX) throw Error("it has too many placeholders");
-  ByteWriter index;
   size_t words = 0;
   std::vector<SlabSize> sizes(slabs_.numbers());
-  numbered_slabs_.resize(sizes.size());
-  for (Slab& slab : slabs_.all()) {
-    slab.count();
-    const Words large = slab.large();
-    sizes[slab.number()] = {slab.words() - large.size(), large.size(),
-                            !large.empty() && Header{large[0]}.kind() == Kind::Bytes};
-    numbered_slabs_[slab.number()] = &slab;
-    words += slab.words();
+  for (Tract& tract : slabs_.all()) {
+    tract.count();
+    words += tract.words();
+    for (const Slab& slab : tract.slabs()) {
+      const Words large = slab.large();
+      sizes[slab.number()] = {slab.words() - large.size(), large.size(),
+                              !large.empty() && Header{large[0]}.kind() == Kind::Bytes};
+    }
   }
+  for (const auto& [id, task] : tasks_) words += task.stack.size();
+  write_index(out, sizes);
+  const std::vector<FramePlan> frames = plan_frames(sizes);
+  const size_t first_frame = write_frames(out, frames);
+  const size_t first_lot = write_lots(out);
+  out.finish();
+
+  last_.plain.clear();
+  last_.settled_bytes = 0;
+  for (size_t number = first_frame; const FramePlan& frame : frames) {
+    const blob::Id id = out.id(number++);
+    std::optional<PlainTract>& tract = plain_[frame.slab / kTractSlabs];
+    if (frame.offset || !tract) continue;
+    tract->blob = id;
+    last_.settled_bytes += tract->words * sizeof(uint64_t);
+    last_.plain.emplace(frame.slab / kTractSlabs, std::move(*tract));
+  }
+  last_.lots.clear();
+  size_t loose_bytes = 0;
+  for (size_t number = first_lot; const uint64_t lot : lots_) {
+    last_.lots.emplace(lot, out.id(number++));
+    loose_bytes += machine_.bales().cellar().numbered(lot)->loose().size();
+  }
+  return words * sizeof(uint64_t) + loose_bytes;
+}
+
+void HeapWriter::write_index(blob::Output& out, std::span<const SlabSize> sizes) {
+  ByteWriter index;
   index.varint(sizes.size());
   for (const SlabSize& size : sizes) {
     index.varint(size.small_words);
     index.varint(2 * size.large_words + (size.is_bytes ? 1 : 0));
   }
-  for (const auto& [id, task] : tasks_) words += task.stack.size();
   index.varint(remotes_.size());
   write_tasks(index);
   index.varint(cells_.last_let_go);
@@ -147,31 +176,48 @@ size_t HeapWriter::write(Output& out) {
   for (const auto& [value, is_kept] : values_)
     index.word(is_kept ? encode(value) : find(value).value_or(Value{}.bits));
   out.write_sized(index.view());
-
-  std::vector<FramePlan> frames = plan_frames(sizes);
-  const size_t count = frames.size();
-  out.write_frames(count, [this, frames = std::move(frames)](size_t number, Scratch<uint64_t>& buffer) {
-    return fill(frames[number], buffer.data());
-  });
-  return words * sizeof(uint64_t) + write_lots(out);
 }
 
-size_t HeapWriter::write_lots(Output& out) {
-  size_t loose_bytes = 0;
+size_t HeapWriter::write_frames(blob::Output& out, std::span<const FramePlan> frames) {
+  const size_t first =
+      out.write_blobs(frames.size(), [=, this](size_t number, blob::Scratch<uint64_t>& buffer) {
+        const FramePlan& frame = frames[number];
+        buffer.resize(heap::kChunkWords + kGranuleWords);
+        return frame.offset ? fill_large(frame, buffer.data())
+                            : fill_small(*slabs_.numbered(frame.slab / kTractSlabs), buffer.data());
+      });
+  plain_.resize(last_.tracts.size());
+  for (size_t index = 0; index < frames.size(); ++index) {
+    if (frames[index].offset) continue;
+    const size_t number = frames[index].slab / kTractSlabs;
+    if (const std::optional<blob::Id> id = intact_.blob_of(*slabs_.numbered(number), slabs_)) {
+      out.presume(first + index, *id);
+      plain_[number] = last_.plain.at(number);
+    }
+  }
+  return first;
+}
+
+// A lot never changes, so one that a base has is not even read.
+size_t HeapWriter::write_lots(blob::Output& out) {
   std::ranges::sort(lots_);
   const machine::Cellar& cellar = machine_.bales().cellar();
-  for (const uint64_t number : lots_) loose_bytes += cellar.numbered(number)->loose().size();
-  out.write_frames(lots_.size(), [this, &cellar](size_t index, Scratch<uint64_t>& buffer) {
-    const machine::Cellar::Lot& lot = *cellar.numbered(lots_[index]);
-    const size_t words = lot.bytes() / sizeof(uint64_t) + 2;
-    buffer.resize(std::max(buffer.size(), words));
-    buffer[0] = lot.bytes();
-    buffer[words - 1] = 0;
-    if (!lot.read(reinterpret_cast<char*>(&buffer[1])))
-      throw Error("its disk has damaged what it had spilled");
-    return Words(buffer).first(words);
-  });
-  return loose_bytes;
+  const size_t first =
+      out.write_blobs(lots_.size(), [this, &cellar](size_t index, blob::Scratch<uint64_t>& buffer) {
+        const machine::Cellar::Lot& lot = *cellar.numbered(lots_[index]);
+        const size_t words = lot.bytes() / sizeof(uint64_t) + 2;
+        buffer.resize(std::max(buffer.size(), words));
+        buffer[0] = lot.bytes();
+        buffer[words - 1] = 0;
+        if (!lot.read(reinterpret_cast<char*>(&buffer[1])))
+          throw Error("its disk has damaged what it had spilled");
+        return Words(buffer).first(words);
+      });
+  for (size_t index = 0; index < lots_.size(); ++index) {
+    if (const auto known = last_.lots.find(lots_[index]); known != last_.lots.end())
+      out.presume(first + index, known->second);
+  }
+  return first;
 }
 
 void HeapWriter::write_tasks(ByteWriter& out) {
@@ -184,19 +230,21 @@ void HeapWriter::write_tasks(ByteWriter& out) {
     out.byte(static_cast<uint8_t>(task.allocation.primitive));
     out.varint(task.allocation.word);
     out.word(task.allocation.second.bits);
-    out.sized(bytes_of(task.stack));
+    out.sized(blob::bytes_of(task.stack));
   }
 }
 
-Words HeapWriter::fill(const FramePlan& frame, uint64_t* buffer) const {
+Words HeapWriter::fill_small(const Tract& tract, uint64_t* buffer) {
   uint64_t* to = buffer;
-  if (!frame.offset) {
-    for (const Slab* slab : std::span(numbered_slabs_).subspan(frame.slab, kTractSlabs)) {
-      if (slab != nullptr) to = write_small(*slab, to);
-    }
-    return {buffer, to};
-  }
-  const Words object = numbered_slabs_[frame.slab]->large();
+  Outlook outlook;
+  for (const Slab& slab : tract.slabs()) to = write_small(slab, to, outlook);
+  plain_[tract.number()] = intact_.describe(tract, std::move(outlook));
+  return {buffer, to};
+}
+
+Words HeapWriter::fill_large(const FramePlan& frame, uint64_t* buffer) const {
+  uint64_t* to = buffer;
+  const Words object = slabs_.numbered(frame.slab / kTractSlabs)->slabs()[frame.slab % kTractSlabs].large();
   const Words words = object.subspan(*frame.offset, frame.words);
   const Header header = Header{object[0]}.unmarked();
   if (header.kind() == Kind::Bytes) return words;
@@ -204,18 +252,32 @@ Words HeapWriter::fill(const FramePlan& frame, uint64_t* buffer) const {
   return {buffer, to};
 }
 
-uint64_t* HeapWriter::write_small(const Slab& slab, uint64_t* first) const {
+uint64_t* HeapWriter::write_small(const Slab& slab, uint64_t* first, Outlook& outlook) const {
   uint64_t* to = first;
   const auto encode_field = [&](Value field) {
     if (is_written_as_it_is(field)) return field.bits;
-    field = follow(field);
-    if (field.is_immediate() || !slab.covers(field.object()) || !slab.has(field.object()))
+    if (!field.is_evaluated()) {
+      // Another link may take a young one's address.
+      outlook.is_open = outlook.is_open || machine_.heap().is_young(field);
+      field = follow(field);
+      if (is_written_as_it_is(field)) return field.bits;
+    }
+    const uint64_t* object = field.object();
+    const Slab* home = slab.covers(object) ? &slab : slabs_.find(object);
+    if (home == nullptr || !home->has(object)) [[unlikely]] {
+      outlook.is_open = true;
       return encode(field);
-    return kNear + (slab.words_before(field.object()) - (to - first)) * sizeof(uint64_t) + field.tag();
+    }
+    if (home == &slab)
+      return kNear + (slab.words_before(object) - (to - first)) * sizeof(uint64_t) + field.tag();
+    if (home->number() / kTractSlabs != slab.number() / kTractSlabs)
+      outlook.add_target(home->number() / kTractSlabs);
+    return place_of(home->number(), home->words_before(object)) | field.tag();
   };
   slab.for_each_small([&](const uint64_t* object) {
     const Header header = Header{*object}.unmarked();
     const size_t words = header.words();
+    if (header.kind() > Kind::Selector) outlook.is_plain = false;
     if (header.is_blackhole()) {
       // Whoever was watching it will enter it again.
       to[0] = Header::make(Kind::Blackhole, header.low()).bits | uint64_t{header.task()} << 32;

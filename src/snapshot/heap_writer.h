@@ -11,9 +11,10 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "blob/stream.h"
 #include "machine/machine.h"
+#include "snapshot/intact_tracts.h"
 #include "snapshot/slabs.h"
-#include "snapshot/stream.h"
 
 namespace lazuli::snapshot {
 
@@ -22,8 +23,8 @@ class HeapWriter {
   // Gives a value that means the same as a Remote, or the Remote itself if it is to be numbered.
   using Replace = std::function<Value(Value remote)>;
 
-  // `tracts` is as for Slabs.
-  HeapWriter(machine::Machine& machine, Replace replace, std::vector<uint64_t>& tracts, size_t threads);
+  // It brings the recollection up to date, but for its catalogue.
+  HeapWriter(machine::Machine& machine, Replace replace, Recollection& last, size_t threads);
 
   // Both give an index into LoadedHeap::values. What is only mentioned becomes an immediate, unless something
   // that is kept reaches it.
@@ -40,9 +41,9 @@ class HeapWriter {
   // Whether it has found a value that has failed as lost.
   [[nodiscard]] bool has_loss() const { return has_loss_; }
 
-  // After the last trace(). It must live until the output is finished. Returns the bytes that the objects and
-  // stacks take in memory.
-  size_t write(Output& out);
+  // After the last trace(). It finishes the output. Returns the bytes that the objects and stacks take in
+  // memory.
+  size_t write(blob::Output& out);
 
  private:
   [[nodiscard]] Value settle(Value value) const;
@@ -55,11 +56,14 @@ class HeapWriter {
   [[nodiscard]] std::optional<uint64_t> find(Value value) const;
   [[nodiscard]] uint64_t encode(Value value) const;
   void write_tasks(ByteWriter& out);
-  // Returns the bytes that they take in memory.
-  size_t write_lots(Output& out);
-  Words fill(const FramePlan& frame, uint64_t* buffer) const;
+  void write_index(blob::Output& out, std::span<const SlabSize> sizes);
+  // These two return the number of their first blob.
+  size_t write_frames(blob::Output& out, std::span<const FramePlan> frames);
+  size_t write_lots(blob::Output& out);
+  Words fill_small(const Tract& tract, uint64_t* buffer);
+  Words fill_large(const FramePlan& frame, uint64_t* buffer) const;
   // Returns where it has got to.
-  uint64_t* write_small(const Slab& slab, uint64_t* first) const;
+  uint64_t* write_small(const Slab& slab, uint64_t* first, Outlook& outlook) const;
 
   machine::Machine& machine_;
   Replace replace_;
@@ -67,8 +71,10 @@ class HeapWriter {
   std::vector<std::pair<Value, bool>> values_;  // And whether each is kept.
   std::vector<Value> pending_;
 
+  Recollection& last_;
+  IntactTracts intact_;
   Slabs slabs_;
-  std::vector<const Slab*> numbered_slabs_;  // Null for each that is empty.
+  std::vector<std::optional<PlainTract>> plain_;  // By number.
   absl::flat_hash_map<uint64_t, Value> replaced_;
   absl::flat_hash_map<uint64_t, uint64_t> remote_numbers_;
   std::vector<Value> remotes_;

@@ -3,8 +3,8 @@
 #include <thread>
 
 #include "base/time.h"
-#include "snapshot/scratch.h"
-#include "snapshot/team.h"
+#include "blob/scratch.h"
+#include "blob/team.h"
 
 namespace lazuli::snapshot {
 namespace {
@@ -21,11 +21,11 @@ constexpr Duration kNap = 20us;
 // The work that no thread has.
 struct Pool {
   std::mutex mutex;
-  std::vector<Scratch<Value>> stacks;
+  std::vector<blob::Scratch<Value>> stacks;
   std::vector<std::span<const Value>> arrays;
   size_t busy = 0;
   std::atomic<ptrdiff_t> wanted = 0;  // Idle threads, less the stacks.
-  Scratch<Value> left;
+  blob::Scratch<Value> left;
 };
 
 class Marker {
@@ -33,7 +33,7 @@ class Marker {
   Marker(Pool& pool, Slabs& slabs) : pool_(pool), slabs_(slabs) {}
 
   // Until no thread has work. The others would wait for ever for one that had thrown.
-  void run(Team* team) noexcept {
+  void run(blob::Team* team) noexcept {
     for (size_t turns = 0; take(); rest()) {
       while (take_turn()) {
         if (pool_.wanted > 0) share();
@@ -80,7 +80,7 @@ class Marker {
     if (size_ < 3) return;
     const auto first = stack_.begin() + 1;
     const auto last = first + static_cast<ptrdiff_t>(size_ / 2);
-    Scratch<Value> half(first, last);
+    blob::Scratch<Value> half(first, last);
     size_ -= half.size();
     std::copy_n(last, size_ - 1, first);
     const std::scoped_lock lock(pool_.mutex);
@@ -137,10 +137,10 @@ class Marker {
 
   Pool& pool_;
   Slabs& slabs_;
-  Scratch<Value> stack_;
+  blob::Scratch<Value> stack_;
   size_t size_ = 0;  // Of the part of it that is in use.
   size_t fuel_ = kVisitsPerTurn;
-  Scratch<Value> left_;
+  blob::Scratch<Value> left_;
 };
 
 }  // namespace
@@ -149,7 +149,7 @@ std::vector<Value> mark_from(std::vector<Value> roots, Slabs& slabs, size_t thre
   Pool pool;
   pool.stacks.emplace_back(roots.begin(), roots.end());
   --pool.wanted;
-  Team team(threads, [&] { Marker(pool, slabs).run(nullptr); });
+  blob::Team team(threads, [&] { Marker(pool, slabs).run(nullptr); });
   Marker(pool, slabs).run(&team);
   team.wait();
   roots.assign(pool.left.begin(), pool.left.end());

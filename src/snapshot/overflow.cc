@@ -15,14 +15,14 @@ using heap::kWordBytes;
 // With its exits, and the tables that list it.
 constexpr size_t kWordsPerEntry = 8;
 // Many arrays can be of the same few elements, and a bale comes back whole.
-constexpr size_t kMostSliceWordsPerTract = 4 * kFrameWords;
+constexpr size_t kMostSliceWordsPerTract = 4 * blob::kFrameWords;
 
 Words fields_of(Words object) { return object.subspan(1, Header{object[0]}.pointer_count()); }
 
 }  // namespace
 
 Overflow::Overflow(machine::Machine& machine, std::span<const SlabSize> sizes,
-                   std::span<const FramePlan> frames, Input& in)
+                   std::span<const FramePlan> frames, blob::Input& in)
     : heap_(machine.heap()), bales_(machine.bales()), sizes_(sizes), frames_(frames), in_(in) {
   for (const SlabSize& size : sizes) {
     const std::vector<bool> none(size.small_words + 1);
@@ -136,7 +136,7 @@ void Overflow::take_large(const FramePlan& frame, Words words) {
   if (large_.size() < size.large_words) return;
   if (Header{large_[0]}.words() != large_.size()) throw Error("a part of a snapshot is malformed");
   standing_[place_of(frame.slab, size.small_words)] = bales_.cellar().store(Value::of(large_.data()).bytes());
-  large_ = Scratch<uint64_t>();
+  large_ = blob::Scratch<uint64_t>();
 }
 
 Value Overflow::add_unlinked(Words object, uint64_t place) {
@@ -247,7 +247,7 @@ void Overflow::close(Bale& bale) {
   bale.tag[0] = Header::of_length(Kind::Array, bale.tag.size() - 1).bits;
   bale.tag[1] = Value{}.bits;
   const Value tag = add_unlinked(bale.tag, 0);
-  tag.pointer(0) = bales_.cellar().store_packed(bytes_of(packed).substr(0, packed_bytes), bytes);
+  tag.pointer(0) = bales_.cellar().store_packed(blob::bytes_of(packed).substr(0, packed_bytes), bytes);
   unlinked_.back().is_tag = true;
   for (const Value entry : bale.entries) entry.pointer(0) = tag;
   bales_.set_bytes(bale.number, bytes);

@@ -14,10 +14,10 @@
 #include <span>
 #include <vector>
 
+#include "blob/stream.h"
 #include "machine/machine.h"
 #include "snapshot/heap_format.h"
 #include "snapshot/slicing.h"
-#include "snapshot/stream.h"
 
 namespace lazuli::snapshot {
 
@@ -32,7 +32,7 @@ class Overflow {
   };
 
   Overflow(machine::Machine& machine, std::span<const SlabSize> sizes, std::span<const FramePlan> frames,
-           Input& in);
+           blob::Input& in);
 
   // For what something outside the heap points to.
   void hold(uint64_t value);
@@ -94,14 +94,14 @@ class Overflow {
   machine::Bales& bales_;
   std::span<const SlabSize> sizes_;
   std::span<const FramePlan> frames_;
-  Input& in_;
+  blob::Input& in_;
   std::vector<Slab> slabs_;
   std::vector<Cut> cuts_;
   std::map<size_t, std::vector<size_t>> cuts_of_arrays_;  // By slab.
   std::map<size_t, std::vector<size_t>> cuts_of_tracts_;
   absl::flat_hash_map<uint64_t, Value> standing_;  // By place: an entry, a receipt, or the object itself.
   std::vector<Unlinked> unlinked_;
-  Scratch<uint64_t> large_;  // So far.
+  blob::Scratch<uint64_t> large_;  // So far.
 };
 
 }  // namespace lazuli::snapshot

@@ -9,7 +9,7 @@
 namespace lazuli::snapshot {
 namespace {
 
-constexpr uint32_t kFormatVersion = 6;
+constexpr uint32_t kFormatVersion = 7;
 
 // A simulation must repeat, but what a part compresses to depends on where objects lie, and on the dead words
 // of stacks. So it is filled up to a size that depends on neither.
@@ -45,7 +45,7 @@ Hash fingerprint_of(std::span<const Hash> blocks) {
   return Hash::of(out.view());
 }
 
-wire::Summary write_part(const Run& run, const Extras& extras, Catalogue catalogue, const Sink& sink) {
+wire::Summary write_part(const Run& run, const Extras& extras, Recollection last, const blob::Sink& sink) {
   std::optional<graph::CrossingsWriter> crossings;
   HeapWriter heap(
       run.machine,
@@ -53,7 +53,7 @@ wire::Summary write_part(const Run& run, const Extras& extras, Catalogue catalog
         const auto found = extras.replacements.find(remote.bits);
         return found != extras.replacements.end() ? found->second : crossings.value().replace(remote);
       },
-      catalogue.tracts, run.threads());
+      last, run.threads());
   crossings.emplace(run.global_heap.innards(), [&](Value value) { return heap.keep(value); });
   for (heap.trace(); keep_tasks(run.machine, run.scheduler, heap);) heap.trace();
   // What only recipes reach is not needed while nothing else is missing.
@@ -70,7 +70,7 @@ wire::Summary write_part(const Run& run, const Extras& extras, Catalogue catalog
     written += frame.size();
     sink(frame);
   };
-  Output out(count, catalogue, extras.epoch, run.threads());
+  blob::Output out(count, last.catalogue, extras.epoch, run.threads());
   const std::string work = write_work(run.machine, run.scheduler, extras.sparks, heap);
   const std::string links = crossings->finish();
   out.write_sized(run.fingerprint.view());
@@ -79,30 +79,31 @@ wire::Summary write_part(const Run& run, const Extras& extras, Catalogue catalog
   out.write_sized(work);
   out.write_sized(links);
   summary.set_heap_bytes(heap.write(out));
-  out.finish();
   if (run.machine.counts_safe_points())
     sink(padding(written, summary.heap_bytes() + work.size() + links.size() + extras.log.size()));
-  for (const auto& [epoch, bytes] : catalogue.file_bytes) {
-    if (epoch != extras.epoch) summary.add_bases(epoch);
+  for (const auto& [file, bytes] : last.catalogue.file_bytes) {
+    if (file != extras.epoch) summary.add_bases(file);
   }
-  summary.set_catalogue(catalogue.save());
+  summary.set_recollection(last.save());
   return summary;
 }
 
-std::string load_part(const Run& run, Stock& stock, bool spills, graph::CrossingsJoiner& joiner, Time now) {
-  Input in(stock, run.threads());
+LoadedPart load_part(const Run& run, blob::Stock& stock, bool spills, graph::CrossingsJoiner& joiner,
+                     Time now) {
+  blob::Input in(stock, run.threads());
   if (in.read_sized() != run.fingerprint.view())
     throw Error("it was written by another release, or with other code");
   const std::string_view board = in.read_sized();
   std::string log(in.read_sized());
   const std::string_view work = in.read_sized();
   const std::string_view crossings = in.read_sized();
-  const LoadedHeap heap = load_heap(run.machine, in, spills);
+  LoadedHeap heap = load_heap(run.machine, in, spills);
   in.finish();
   run.machine.board().hear(board);
   joiner.add_part(crossings, heap.values, heap.stand_ins);
   load_work(run.machine, run.scheduler, work, heap, now);
-  return log;
+  heap.recollection.catalogue = stock.catalogue(in.key());
+  return {std::move(log), std::move(heap.recollection)};
 }
 
 }  // namespace lazuli::snapshot

@@ -9,11 +9,12 @@
 #include <string>
 #include <string_view>
 
+#include "blob/stream.h"
 #include "graph/global_heap.h"
 #include "graph/snapshots/crossings.h"
 #include "sched/scheduler.h"
+#include "snapshot/recollection.h"
 #include "snapshot/snapshot.pb.h"
-#include "snapshot/stream.h"
 
 namespace lazuli::snapshot {
 
@@ -43,9 +44,14 @@ struct Extras {
 };
 
 // It changes nothing that a task or another node could see. Throws Error.
-wire::Summary write_part(const Run& run, const Extras& extras, Catalogue catalogue, const Sink& sink);
+wire::Summary write_part(const Run& run, const Extras& extras, Recollection last, const blob::Sink& sink);
 
-// Returns the log. Otherwise it is like load_heap().
-std::string load_part(const Run& run, Stock& stock, bool spills, graph::CrossingsJoiner& joiner, Time now);
+struct LoadedPart {
+  std::string log;
+  Recollection recollection;
+};
+// It is like load_heap().
+LoadedPart load_part(const Run& run, blob::Stock& stock, bool spills, graph::CrossingsJoiner& joiner,
+                     Time now);
 
 }  // namespace lazuli::snapshot

@@ -60,6 +60,8 @@ bool Participant::admit(const net::Peer& from, std::string& message, Time now) {
 
 // Before the joining no message can have been lost, and a peer that stays away is reported again.
 void Participant::on_peer_lost(const net::Peer& peer, Time now) {
+  lost_peers_.insert(peer);
+  must_trace_all_ = true;
   if (is_joining_ && joiner_ && !joiner_->is_done())
     host_.pause_for(now, [&] { joiner_->on_peer_lost(peer); });
 }
@@ -69,8 +71,8 @@ void Participant::on_order(const wire::Order& order, Time now) {
     case wire::Order::kPiece:
       return add_piece(order.piece());
     case wire::Order::kBase:
-      if (order.base() == 0) catalogue_ = {};
-      if (order.base() == epoch_ && !next_catalogue_.empty()) catalogue_ = Catalogue::parse(next_catalogue_);
+      if (order.base() == 0) last_ = {};
+      if (order.base() == epoch_ && !next_.empty()) last_ = Recollection::parse(std::exchange(next_, {}));
       return;
     case wire::Order::kBegin:
       return begin(order.begin(), now);
@@ -125,15 +127,20 @@ void Participant::begin(const wire::Begin& order, Time now) {
       const bool spills =
           kOverflow || order.heap_bytes() >= policy::most_loaded_bytes(run_.machine.heap().limit_bytes());
       std::string log;
-      for (Stock& part : std::exchange(parts_, {})) log += load_part(run_, part, spills, *joiner_, now);
+      for (uint32_t number = 0; !parts_.empty(); parts_.pop_front(), ++number) {
+        LoadedPart part = load_part(run_, parts_.front(), spills, *joiner_, now);
+        log += part.log;
+        if (order.has_base_part() && order.base_part() == number) last_ = std::move(part.recollection);
+      }
       joiner_->join_here();
       host_.on_restored(log);
     } catch (const Error& error) {
       RefusedAddresses::exit_if_so();
       joiner_.reset();
+      parts_.clear();
       loaded.set_obstacle(error.what());
       loaded.set_is_host_unfit(dynamic_cast<const heap::OutOfMemory*>(&error) != nullptr ||
-                               dynamic_cast<const Stock::DiskFailure*>(&error) != nullptr);
+                               dynamic_cast<const blob::Stock::DiskFailure*>(&error) != nullptr);
       host_.on_cannot_restore();
     }
   });
@@ -145,7 +152,7 @@ void Participant::cut(uint32_t epoch, Time now) {
   const Time start = now;
   writing_.reset();
   part_bytes_ = 0;
-  next_catalogue_.clear();
+  next_.clear();
   host_.pause_for(now, [&] {
     writing_ = start_writing(epoch);
     epoch_ = epoch;
@@ -157,10 +164,11 @@ std::unique_ptr<Writing> Participant::start_writing(uint32_t epoch) {
   if (joiner_ && joiner_->is_done()) joiner_->drop_exports();
   Extras extras = host_.extras(output_bytes_);
   extras.epoch = epoch;
-  const auto write = [&](const Sink& sink) {
+  if (std::exchange(must_trace_all_, false)) last_.plain.clear();
+  const auto write = [&](const blob::Sink& sink) {
     if (joiner_ && !joiner_->is_done()) throw Error("the last one is still being restored");
     if (is_root_ && run_.scheduler.tasks().root() == nullptr) throw Error("`main` is not running");
-    return write_part(run_, extras, catalogue_, sink);
+    return write_part(run_, extras, last_, sink);
   };
   const size_t most_bytes = is_real_ ? room_for_a_part() : SIZE_MAX;
   std::unique_ptr<Writing> writing = most_bytes > 0 ? Writing::at_once(write, most_bytes) : nullptr;
@@ -177,10 +185,19 @@ size_t Participant::room_for_a_part() const {
   const size_t bytes = heap.old_bytes() + run_.machine.stack_bytes();
   const size_t room = std::min(kUncountedBytes, heap.limit_bytes() / 16) +
                       (heap.limit_bytes() - std::min(bytes, heap.limit_bytes())) / 4;
-  const size_t spilled_bytes = run_.machine.bales().cellar().bytes();
-  return last_part_bytes_ > room || bytes + spilled_bytes > kMostPauseBytesPerThread * heap.evaluators()
-             ? 0
-             : room;
+  constexpr size_t kSettledBytesPerNew = 8;  // That take as long.
+  const bool is_settled =
+      !last_.plain.empty() && last_.major_collections == heap.statistics().major_collections;
+  const size_t spared_bytes =
+      is_settled ? last_.settled_bytes - last_.settled_bytes / kSettledBytesPerNew : 0;
+  const machine::Cellar& cellar = run_.machine.bales().cellar();
+  size_t new_spilled_bytes = cellar.bytes();
+  for (const auto& [number, id] : last_.lots) {
+    if (const machine::Cellar::Lot* lot = cellar.numbered(number)) new_spilled_bytes -= lot->weight_bytes();
+  }
+  const bool is_long =
+      bytes + new_spilled_bytes > kMostPauseBytesPerThread * heap.evaluators() + spared_bytes;
+  return last_part_bytes_ > room || is_long ? 0 : room;
 }
 
 Time Participant::serve(Time now) {
@@ -198,7 +215,12 @@ Time Participant::serve(Time now) {
   if (!summary) return now + kPollInterval;
   writing_.reset();
   last_part_bytes_ = part_bytes_;
-  next_catalogue_ = std::exchange(*summary->mutable_catalogue(), {});
+  next_ = std::exchange(*summary->mutable_recollection(), {});
+  const auto is_lost = [&](const std::string& peer) {
+    return lost_peers_.contains(net::Peer::from_bytes(peer));
+  };
+  must_trace_all_ = must_trace_all_ || !summary->obstacle().empty() || summary->has_gap() ||
+                    std::ranges::any_of(summary->sources(), is_lost);
   if (is_real_ && summary->heap_bytes() > kUncountedBytes) malloc_trim(0);
   summary->set_epoch(epoch_);
   summary->set_paused_seconds(seconds(paused_));

@@ -11,6 +11,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -66,7 +67,7 @@ class Participant {
   bool is_real_;
   uint32_t epoch_ = 0;
 
-  std::deque<Stock> parts_;  // To restore.
+  std::deque<blob::Stock> parts_;  // To restore.
   size_t stocked_bytes_ = 0;
   std::optional<graph::CrossingsJoiner> joiner_;
   bool is_joining_ = false;
@@ -78,8 +79,11 @@ class Participant {
   size_t untaken_pieces_ = 0;
   size_t part_bytes_ = 0;
   size_t last_part_bytes_ = 0;
-  Catalogue catalogue_;
-  std::string next_catalogue_;  // If this epoch's part is committed.
+  Recollection last_;
+  std::string next_;  // It is the last, if this epoch's part is committed.
+  std::set<net::Peer> lost_peers_;
+  // The garbage of intact tracts may be what a part fails on, or what refers to a lost value.
+  bool must_trace_all_ = false;
 };
 
 }  // namespace lazuli::snapshot

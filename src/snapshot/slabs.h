@@ -9,7 +9,9 @@
 #include <atomic>
 #include <bit>
 #include <deque>
+#include <functional>
 #include <mutex>
+#include <string>
 #include <utility>
 
 #include "snapshot/heap_format.h"
@@ -18,8 +20,6 @@ namespace lazuli::snapshot {
 
 class Slab {
  public:
-  Slab(const uint64_t* object, size_t number) : start_(object - index_of(object)), number_(number) {}
-
   [[nodiscard]] size_t number() const { return number_; }
   [[nodiscard]] bool covers(const uint64_t* object) const { return object - index_of(object) == start_; }
   [[nodiscard]] bool has(const uint64_t* object) const { return marks_up_to(object) >> 63 != 0; }
@@ -91,6 +91,8 @@ class Slab {
   }
 
  private:
+  friend class Tract;
+
   static constexpr auto kRelaxed = std::memory_order_relaxed;
 
   static size_t index_of(const uint64_t* object) {
@@ -101,8 +103,8 @@ class Slab {
     return marks_[index_of(object) / 64].load(kRelaxed) << (63 - index_of(object) % 64);
   }
 
-  const uint64_t* start_;
-  size_t number_;
+  const uint64_t* start_ = nullptr;
+  size_t number_ = 0;
   size_t words_ = 0;
   std::span<const uint64_t> overhanging_;
   // A bit for each live word of the granule, and how many come before each 64.
@@ -110,45 +112,89 @@ class Slab {
   std::array<std::atomic<uint64_t>, kGranuleWords / 64> marks_{};
 };
 
+class Tract {
+ public:
+  // A tract's *address* is that of its memory, divided by its size.
+  static uint64_t address_of(const uint64_t* object) {
+    return reinterpret_cast<uintptr_t>(object) >> heap::kChunkShift;
+  }
+  static Words memory_at(uint64_t address) {
+    return {Value{address << heap::kChunkShift}.object(), heap::kChunkWords};
+  }
+
+  Tract(uint64_t address, size_t number);
+
+  [[nodiscard]] size_t number() const { return slabs_[0].number() / kTractSlabs; }
+  [[nodiscard]] Words memory() const { return {slabs_[0].start_, heap::kChunkWords}; }
+  [[nodiscard]] std::span<const Slab> slabs() const { return slabs_; }
+  Slab& slab_of(const uint64_t* object) {
+    return slabs_[(reinterpret_cast<uintptr_t>(object) >> kGranuleShift) % kTractSlabs];
+  }
+
+  // As in Slab.
+  void count();
+  [[nodiscard]] size_t words() const { return words_; }
+
+  [[nodiscard]] std::string save_marks() const;
+  // It must have none, and the objects must still be there.
+  void restore_marks(std::string_view saved);
+
+ private:
+  size_t words_ = 0;
+  std::array<Slab, kTractSlabs> slabs_;
+};
+
 class Slabs {
  public:
-  // `tracts` has the address of each that has a number, divided by a tract's size. New ones are added.
-  explicit Slabs(std::vector<uint64_t>& tracts);
+  // `addresses` has that of the tract with each number, or 0. New ones are added. `prepare` gets each tract
+  // before any other thread can see it.
+  Slabs(std::vector<uint64_t>& addresses, std::function<void(Tract&)> prepare);
 
-  // Null if nothing of that granule has been covered.
+  // Null if nothing of that tract has been covered.
   [[nodiscard]] Slab* find(const uint64_t* object) const {
     const Middle* middle = top_[digit(object, 2)];
     const Bottom* bottom = middle == nullptr ? nullptr : (*middle)[digit(object, 1)].load();
-    return bottom == nullptr ? nullptr : (*bottom)[digit(object, 0)].load();
+    Tract* tract = bottom == nullptr ? nullptr : (*bottom)[digit(object, 0)].load();
+    return tract == nullptr ? nullptr : &tract->slab_of(object);
+  }
+  [[nodiscard]] bool has(const uint64_t* object) const {
+    const Slab* slab = find(object);
+    return slab != nullptr && slab->has(object);
   }
   Slab& cover(const uint64_t* object) {
     Slab* slab = find(object);
-    return slab != nullptr ? *slab : add(object);
+    return slab != nullptr ? *slab : add(object).slab_of(object);
   }
-  [[nodiscard]] size_t numbers() const { return tracts_.size() * kTractSlabs; }
-  std::deque<Slab>& all() { return slabs_; }
+  [[nodiscard]] size_t numbers() const { return addresses_.size() * kTractSlabs; }
+  // Null unless the tract with that number has been covered.
+  [[nodiscard]] const Tract* numbered(size_t number) const { return numbered_[number]; }
+  // In the order in which they were covered.
+  std::deque<Tract>& all() { return tracts_; }
 
  private:
   // Three digits span all 47 bits of an address.
-  static constexpr int kDigitBits = 11;
+  static constexpr int kDigitBits = 10;
   template <typename Below>
   using Level = std::array<std::atomic<Below*>, size_t{1} << kDigitBits>;
-  using Bottom = Level<Slab>;
+  using Bottom = Level<Tract>;
   using Middle = Level<Bottom>;
 
   static size_t digit(const uint64_t* object, int place) {
-    return (reinterpret_cast<uintptr_t>(object) >> (kGranuleShift + place * kDigitBits)) %
-           (size_t{1} << kDigitBits);
+    return (Tract::address_of(object) >> place * kDigitBits) % (size_t{1} << kDigitBits);
   }
-  Slab& add(const uint64_t* object);
+  Tract& add(const uint64_t* object);
+  size_t number_for(uint64_t address);
 
   Level<Middle> top_{};
   alignas(64) std::mutex mutex_;
-  std::vector<uint64_t>& tracts_;
-  absl::flat_hash_map<uint64_t, size_t> tract_numbers_;
+  std::vector<uint64_t>& addresses_;
+  std::function<void(Tract&)> prepare_;
+  absl::flat_hash_map<uint64_t, size_t> numbers_;
+  size_t least_vacancy_ = 0;
   std::deque<Middle> middles_;
   std::deque<Bottom> bottoms_;
-  std::deque<Slab> slabs_;
+  std::deque<Tract> tracts_;
+  std::vector<const Tract*> numbered_;
 };
 
 }  // namespace lazuli::snapshot

@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
+#include "blob/stream.h"
 #include "snapshot/heap_format.h"
-#include "snapshot/stream.h"
 
 namespace lazuli::snapshot {
 

@@ -29,7 +29,7 @@ wire::Summary failure(std::string obstacle) {
   return summary;
 }
 
-wire::Summary try_to(const Writing::Write& write, const Sink& sink) {
+wire::Summary try_to(const Writing::Write& write, const blob::Sink& sink) {
   try {
     return write(sink);
   } catch (const Error& error) {
@@ -62,7 +62,7 @@ class Written : public Writing {
 
  private:
   struct Block {
-    explicit Block(size_t bytes) : memory(bytes, kPageBytes) {}
+    explicit Block(size_t bytes) : memory(bytes, blob::kPageBytes) {}
     [[nodiscard]] char* data() const { return reinterpret_cast<char*>(memory.begin()); }
 
     heap::Region memory;
@@ -71,7 +71,7 @@ class Written : public Writing {
 
   void add(std::string_view frame) {
     char* const to = reserve(frame.size());
-    advise({to, frame.size()}, MADV_POPULATE_WRITE);
+    blob::advise({to, frame.size()}, MADV_POPULATE_WRITE);
     std::ranges::copy(frame, to);
   }
 
@@ -219,7 +219,7 @@ std::unique_ptr<Writing> Writing::in_child(const Write& write) {
   try {
     return std::make_unique<Child>(write);
   } catch (const Error& error) {
-    return at_once([&](const Sink& /*sink*/) { return failure(error.what()); });
+    return at_once([&](const blob::Sink& /*sink*/) { return failure(error.what()); });
   }
 }
 

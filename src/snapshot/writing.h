@@ -10,15 +10,15 @@
 #include <optional>
 #include <string>
 
+#include "blob/stream.h"
 #include "snapshot/snapshot.pb.h"
-#include "snapshot/stream.h"
 
 namespace lazuli::snapshot {
 
 class Writing {
  public:
   // It may throw Error, which becomes the summary's obstacle.
-  using Write = std::function<wire::Summary(const Sink&)>;
+  using Write = std::function<wire::Summary(const blob::Sink&)>;
 
   // Both need the evaluators stopped. The first gives null if the part comes to more than `most_bytes`.
   static std::unique_ptr<Writing> at_once(const Write& write, size_t most_bytes = SIZE_MAX);

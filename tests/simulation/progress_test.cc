@@ -282,8 +282,8 @@ TEST(Damage, ABaseWithAFlippedBitIsWrittenAgain) {
   for (const size_t offset : {size_t{1000}, kBytes - 1000}) {
     SnapshotSite site(program, {.nodes = 1, .is_shared = true});
     site.run_for(2min);
-    // The first after a restore is whole.
-    site.start_all();
+    // The next is then whole.
+    for (const fs::path& file : site.files()) fs::remove(file);
     ASSERT_TRUE(site.await_commits(3, 5min));
     const std::vector<fs::path> files = site.files();
     ASSERT_EQ(std::ranges::count_if(files, is_base), 2);

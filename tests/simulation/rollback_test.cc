@@ -552,7 +552,7 @@ TEST_P(BasesTest, DataThatStaysIsWrittenOnce) {
   EXPECT_LE(files().size(), 4 * bases.size());
   kill_root(cluster_);
   ASSERT_TRUE(await_snapshots(cluster_, 3));
-  if (GetParam()) EXPECT_FALSE(fs::exists(bases.front()));
+  EXPECT_TRUE(fs::exists(bases.front()));
   expect_no_loss();
 }
 

@@ -105,7 +105,9 @@ void Gathering::order_worker(Time now) {
   }
   if (!cut.unfounded().empty() && std::ranges::count(cut.unfounded(), context_.transport.self().bytes()) > 0)
     shelf_.build_on_none_up_to(cut.unfounded_epoch());
-  const uint32_t base = shelf_.can_build_on(cut.committed_epoch()) ? cut.committed_epoch() : 0;
+  if (shelf_.inherit(loading_.take_bases())) base_ = kLoadingEpoch;
+  const uint32_t last = std::max(cut.committed_epoch(), kLoadingEpoch);
+  const uint32_t base = shelf_.can_build_on(last) ? last : 0;
   if (std::exchange(base_, base) != base) {
     order.set_base(base);
     order_(order, now);

@@ -17,8 +17,6 @@
 
 namespace lazuli::node {
 
-inline constexpr uint32_t kLoadingEpoch = 1;
-
 class Gathering {
  public:
   using Order = Loading::Order;

@@ -168,6 +168,11 @@ void Keeper::check(const Finished& file, OnReply done) {
 }
 
 void Keeper::spread(const Finished& file, wire::PartRequest request, OnReply done) {
+  if (const std::string source = std::exchange(*request.mutable_source(), {}); !source.empty()) {
+    return keep(net::Peer::from_bytes(source), file, [=, this](wire::PartReply reply) {
+      reply.obstacle().empty() ? spread(file, request, done) : done(std::move(reply));
+    });
+  }
   request.set_keep(file.turn);
   check(file, [this, plea = std::move(request), done = std::move(done)](wire::PartReply reply) {
     if (!reply.obstacle().empty() || reply.is_shared()) return done(std::move(reply));

@@ -76,7 +76,23 @@ void Loading::begin(Time now) {
     if (host.node() == context_.transport.self().bytes()) heap_bytes += restore.parts(index).heap_bytes();
   }
   order.mutable_begin()->set_heap_bytes(heap_bytes);
+  bases_ = choose_bases();
+  if (!bases_.empty()) order.mutable_begin()->set_base_part(bases_.front().part);
   order_(std::move(order), now);
+}
+
+std::vector<RestoredFile> Loading::choose_bases() const {
+  std::vector<RestoredFile> files = feeder_.restored();
+  // The folder of a job that this one has resumed goes with that job.
+  if (files.empty() || spec_.restore().folder() != spec_.job() || !context_.vault.exists()) return {};
+  const size_t part =
+      std::ranges::max(files, {}, [](const RestoredFile& file) { return file.record.heap_bytes(); }).part;
+  std::erase_if(files, [&](const RestoredFile& file) { return file.part != part; });
+  const auto is_in_place = [&](const RestoredFile& file) {
+    const bool is_shared = file.record.keepers().empty();
+    return context_.vault.is_shared() ? is_shared && file.source == context_.transport.self() : !is_shared;
+  };
+  return std::ranges::all_of(files, is_in_place) ? files : std::vector<RestoredFile>();
 }
 
 void Loading::on_message(const net::Peer& from, wire::SnapshotMessage message) {

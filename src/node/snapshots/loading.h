@@ -35,6 +35,8 @@ class Loading {
   [[nodiscard]] bool has_begun() const { return state_ >= State::kExpanding; }
   // The root hears of that, and ends the run.
   [[nodiscard]] bool has_failed() const { return obstacle_.has_value(); }
+  // Once it has begun: the files that the worker will build its next part on. It gives them once.
+  std::vector<RestoredFile> take_bases() { return std::exchange(bases_, {}); }
   // Of this node and all below it.
   [[nodiscard]] wire::Loaded outcome() const;
 
@@ -50,6 +52,8 @@ class Loading {
 
   [[nodiscard]] std::vector<store::SnapshotPart> parts_for(const net::Peer& host) const;
   void start_feeder(const std::vector<store::SnapshotPart>& parts);
+  // The files of its largest part, if they are where this node would put its own.
+  [[nodiscard]] std::vector<RestoredFile> choose_bases() const;
   void watch_time(Time now);
   void fail(wire::Obstacle obstacle);
 
@@ -61,6 +65,7 @@ class Loading {
   PartFeeder feeder_{context_};
 
   State state_ = State::kNew;
+  std::vector<RestoredFile> bases_;
   const store::Snapshot* source_ = nullptr;
   net::Watch root_watch_;
   bool has_lost_root_ = false;   // While it was fetching.

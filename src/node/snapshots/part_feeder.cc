@@ -73,14 +73,17 @@ void PartFeeder::on_read(wire::PartReply reply) {
   File& file = files_.front();
   for (bool is_first = file.bookmark.pieces() == 0; std::string & bytes : *reply.mutable_pieces()) {
     snapshot::wire::Piece& piece = pieces_.emplace_back();
+    file.bytes += bytes.size();
     piece.set_number(file.part);
     piece.set_bytes(std::move(bytes));
     piece.set_begins_file(std::exchange(is_first, false));
   }
-  if (reply.has_next())
+  if (reply.has_next()) {
     file.bookmark = reply.next();
-  else
-    files_.pop_front();
+    return;
+  }
+  if (file.record.has_file()) restored_.push_back({file.part, file.record, file.nodes.front(), file.bytes});
+  files_.pop_front();
 }
 
 // See Note [Marks].

@@ -12,6 +12,14 @@
 
 namespace lazuli::node {
 
+// A file that a host has read to its end.
+struct RestoredFile {
+  size_t part = 0;
+  store::SnapshotPart record;
+  net::Peer source;
+  size_t bytes = 0;
+};
+
 class PartFeeder {
  public:
   explicit PartFeeder(const Context& context) : context_(context) {}
@@ -25,6 +33,8 @@ class PartFeeder {
   [[nodiscard]] bool awaits_worker() const { return untaken_ > 0; }
   [[nodiscard]] bool is_done() const { return files_.empty() && pieces_.empty(); }
   [[nodiscard]] const std::optional<wire::Obstacle>& obstacle() const { return obstacle_; }
+  // In the order in which the worker has had them.
+  [[nodiscard]] const std::vector<RestoredFile>& restored() const { return restored_; }
 
  private:
   struct File {
@@ -33,6 +43,7 @@ class PartFeeder {
     std::vector<net::Peer> last_known;  // Its keepers and its writer.
     std::deque<net::Peer> nodes;        // That have yet to fail it. Empty until one has been asked.
     wire::Bookmark bookmark;
+    size_t bytes = 0;
     std::set<uint64_t> unrefuted_marks;
     std::optional<wire::Obstacle> obstacle;  // The most telling so far.
   };
@@ -45,6 +56,7 @@ class PartFeeder {
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Answers may come after the run has ended.
   Hash folder_;
   std::deque<File> files_;
+  std::vector<RestoredFile> restored_;
   std::set<net::Peer> unreachable_;
   bool is_reading_ = false;
   std::vector<snapshot::wire::Piece> pieces_;

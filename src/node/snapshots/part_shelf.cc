@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "blob/catalogue.h"
 #include "node/snapshots/files_in_use.h"
 #include "store/encoding.h"
 
@@ -16,6 +17,7 @@ constexpr size_t kMostPartBytesPerLimit = 4;
 // Of a processor: to pass it on, encrypt it, write it and have a partner do so.
 constexpr Duration kStoringPerByte = 3ns;
 constexpr Duration kCheckingPerByte = 1ns;
+constexpr size_t kSuffixDigits = 24;
 constexpr uint32_t kLongestRestEpochs = 64;
 constexpr const char* kLostFile = "one of its files has gone, or is damaged";
 
@@ -28,14 +30,29 @@ void give_up(Partners& partners, const net::Peer& keeper, const Vault::File& fil
 }  // namespace
 
 std::string PartShelf::file_suffix() const {
-  constexpr size_t kDigits = 24;
   return Hash::of(fmt::format("{} {}", run_id_bytes(run_), context_.transport.self().bytes()))
       .hex()
-      .substr(0, kDigits);
+      .substr(0, kSuffixDigits);
 }
 
 Vault::File PartShelf::file_of(uint32_t epoch) const {
   return {Hash::from_bytes(spec_.job()), part_file_prefix(spec_.attempt(), epoch) + file_suffix()};
+}
+
+bool PartShelf::inherit(const std::vector<RestoredFile>& files) {
+  const net::Peer self = context_.transport.self();
+  for (uint32_t number = blob::kFirstRestoredFile; const RestoredFile& file : files) {
+    const std::string& name = file.record.file();
+    files_[number] = {.name = name,
+                      .keeper = self,
+                      .source = file.source == self ? std::nullopt : std::optional(file.source),
+                      .is_shared = file.record.keepers().empty(),
+                      .hash = Hash::from_bytes(file.record.hash()),
+                      .bytes = file.bytes};
+    restored_.push_back(number++);
+    restored_suffixes_.insert(name.substr(name.size() - std::min(name.size(), kSuffixDigits)));
+  }
+  return !files.empty();
 }
 
 void PartShelf::begin(uint32_t epoch) {
@@ -218,6 +235,7 @@ void PartShelf::on_finished(const wire::PartReply& reply) {
     part.own.value().set_is_worth_repeating(true);
     return fail(part.failure);
   }
+  part.file.name = file_of(part.epoch).name;
   part.file.hash = Hash::from_bytes(reply.hash());
   part.file.bases.assign(summary_.bases().begin(), summary_.bases().end());
   files_[part.epoch] = part.file;
@@ -227,32 +245,34 @@ void PartShelf::on_finished(const wire::PartReply& reply) {
 // So are the bases again, in case one has been damaged or a partner has gone.
 void PartShelf::spread() {
   Part& part = *part_;
-  const wire::KeptFiles own_kept = own_kept_files();
+  const std::vector<wire::KeptFiles> own_kept = own_kept_files();
   wire::Gathered& own = part.own.value();
   std::vector<std::pair<uint32_t, store::SnapshotPart*>> records{{part.epoch, own.mutable_parts(0)}};
   for (const uint32_t epoch : part.file.bases) records.emplace_back(epoch, own.mutable_parts(0)->add_bases());
   part.unspread_files = records.size();
   ++turn_;
-  for (std::set<net::Peer> keepers; const auto& [epoch, record] : records) {
-    const File& file = files_.at(epoch);
-    record->set_file(file_of(epoch).name);
+  for (std::set<net::Peer> keepers; const auto& [number, record] : records) {
+    const File& file = files_.at(number);
+    record->set_file(file.name);
     record->set_hash(store::bytes_of(file.hash));
     if (context_.vault.is_shared() && !file.is_shared) {
       own.set_detour(detour_);
       if (part.file.is_shared) build_on_none_up_to(part.epoch);
     }
-    wire::PartRequest request = request_about(file_of(epoch), file.hash);
+    wire::PartRequest request = request_about({Hash::from_bytes(spec_.job()), file.name}, file.hash);
+    if (file.source) request.set_source(file.source->bytes());
     request.set_spread(turn_);
     if (keepers.insert(file.keeper).second) {
       *request.add_kept() = cut_.kept();
-      *request.add_kept() = own_kept;
+      request.mutable_kept()->Add(own_kept.begin(), own_kept.end());
       request.set_sweeps_shared(part.sweeps_shared);
     }
-    call(file.keeper, std::move(request), std::bind_front(&PartShelf::on_spread, this, record));
+    call(file.keeper, std::move(request), std::bind_front(&PartShelf::on_spread, this, number, record));
   }
 }
 
-void PartShelf::on_spread(store::SnapshotPart* file, const wire::PartReply& reply) {
+void PartShelf::on_spread(uint32_t number, store::SnapshotPart* file, const wire::PartReply& reply) {
+  files_.at(number).source.reset();
   wire::Gathered& own = part_->own.value();
   *file->mutable_keepers() = reply.keepers();
   *file->mutable_marks() = reply.marks();
@@ -265,20 +285,28 @@ void PartShelf::on_spread(store::SnapshotPart* file, const wire::PartReply& repl
   if (--part_->unspread_files == 0) part_->state = State::kStored;
 }
 
-wire::KeptFiles PartShelf::own_kept_files() {
-  std::set<uint32_t> epochs;
-  for (const auto& [epoch, file] : files_) {
-    if (epoch < std::min(cut_.epoch(), part_->epoch) && std::ranges::count(cut_.kept_epochs(), epoch) == 0)
-      continue;
-    epochs.insert(epoch);
-    epochs.insert(file.bases.begin(), file.bases.end());
+std::vector<wire::KeptFiles> PartShelf::own_kept_files() {
+  const auto& kept_epochs = cut_.kept_epochs();
+  if (kept_epochs.size() >= 2 && kept_epochs[0] > 0 && kept_epochs[1] > 0) restored_.clear();
+  std::set<uint32_t> numbers(restored_.begin(), restored_.end());
+  for (const auto& [number, file] : files_) {
+    const bool is_old =
+        number < std::min(cut_.epoch(), part_->epoch) && std::ranges::count(kept_epochs, number) == 0;
+    if (is_old || number >= blob::kFirstRestoredFile) continue;
+    numbers.insert(number);
+    numbers.insert(file.bases.begin(), file.bases.end());
   }
-  std::erase_if(files_, [&](const auto& file) { return !epochs.contains(file.first); });
+  std::erase_if(files_, [&](const auto& file) { return !numbers.contains(file.first); });
   wire::KeptFiles kept;
-  for (const uint32_t epoch : epochs) kept.add_prefixes(file_of(epoch).name);
+  for (const auto& [number, file] : files_) kept.add_prefixes(file.name);
   kept.set_first_new(cut_.kept().first_new());
   kept.set_suffix(file_suffix());
-  return kept;
+  std::vector<wire::KeptFiles> lists{kept};
+  // No other node builds on the files of the writers that this one has taken over from.
+  for (const std::string& suffix : restored_suffixes_) {
+    if (restored_.empty()) lists.emplace_back(kept).set_suffix(suffix);
+  }
+  return lists;
 }
 
 std::optional<wire::Gathered> PartShelf::take_part(uint32_t epoch) {

@@ -9,14 +9,17 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "node/context.h"
 #include "node/node.pb.h"
+#include "node/snapshots/part_feeder.h"
 
 namespace lazuli::node {
 
+inline constexpr uint32_t kLoadingEpoch = 1;
 // Of the parts that go to the replicas: the root's, and all others together.
 inline constexpr size_t kMostInlineBytes = size_t{8} << 20;
 
@@ -29,6 +32,8 @@ class PartShelf {
   PartShelf& operator=(const PartShelf&) = delete;
   ~PartShelf() { begin(0); }
 
+  // They count as the part of kLoadingEpoch. Returns whether there are any.
+  bool inherit(const std::vector<RestoredFile>& files);
   // A part of up to `inline_bytes` stays in memory. Both throw Error if no honest worker would say it.
   void on_piece(snapshot::wire::Piece& piece, size_t inline_bytes);
   void on_summary(snapshot::wire::Summary summary, bool sweeps_shared);
@@ -38,7 +43,7 @@ class PartShelf {
   std::optional<wire::Gathered> take_part(uint32_t epoch);
   // Whether that epoch's part is in files that are all still sound.
   [[nodiscard]] bool can_build_on(uint32_t epoch) const {
-    return epoch > last_unfit_ && files_.contains(epoch);
+    return epoch > last_unfit_ && (epoch == kLoadingEpoch ? !restored_.empty() : files_.contains(epoch));
   }
   void build_on_none_up_to(uint32_t epoch) { last_unfit_ = std::max(last_unfit_, epoch); }
   // Of the last part.
@@ -48,7 +53,9 @@ class PartShelf {
   enum class State : uint8_t { kHolding, kSeeking, kHomeless, kSending, kSpreading, kStored };
 
   struct File {
+    std::string name;
     net::Peer keeper;
+    std::optional<net::Peer> source;  // That has it, while the keeper may not.
     uint64_t mark = 0;
     bool is_shared = false;
     Hash hash;
@@ -96,10 +103,10 @@ class PartShelf {
   void conclude();
   void on_finished(const wire::PartReply& reply);
   void spread();
-  void on_spread(store::SnapshotPart* file, const wire::PartReply& reply);
+  void on_spread(uint32_t number, store::SnapshotPart* file, const wire::PartReply& reply);
   void fail(std::string obstacle);
   // Those of this node that the root's snapshots name. It forgets the others.
-  wire::KeptFiles own_kept_files();
+  std::vector<wire::KeptFiles> own_kept_files();
   [[nodiscard]] std::string file_suffix() const;
   [[nodiscard]] Vault::File file_of(uint32_t epoch) const;
 
@@ -110,7 +117,9 @@ class PartShelf {
   std::shared_ptr<size_t> credit_ = std::make_shared<size_t>();  // It may grow after the run has ended.
   std::shared_ptr<Part> part_ = std::make_shared<Part>();
   snapshot::wire::Summary summary_;
-  std::map<uint32_t, File> files_;  // By epoch.
+  std::map<uint32_t, File> files_;  // By number, as in blob::Catalogue.
+  std::vector<uint32_t> restored_;  // Their numbers, while a snapshot of an earlier run is kept.
+  std::set<std::string> restored_suffixes_;
   uint32_t last_unfit_ = 0;
   uint32_t turn_ = 0;                                     // See check_portion().
   std::map<std::pair<net::Peer, uint64_t>, Rest> rests_;  // By keeper and mark.

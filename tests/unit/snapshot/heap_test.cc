@@ -13,6 +13,7 @@
 namespace lazuli::snapshot {
 namespace {
 
+using blob::Sink;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
@@ -206,7 +207,7 @@ TEST(LaterParts, HoldOnlyWhatHasChanged) {
   const std::string first = from.write({list.get(), bytes.get()});
   bytes.get().data()[1 << 20] ^= 1;
   const std::string second = from.write({from.numbers(10), bytes.get(), list.get()});
-  EXPECT_LT(second.size(), kFrameWords * sizeof(uint64_t) + 40'000);
+  EXPECT_LT(second.size(), blob::kFrameWords * sizeof(uint64_t) + 40'000);
 
   Place to;
   const LoadedHeap loaded = to.load({first, second});
@@ -235,7 +236,7 @@ TEST(LaterParts, OfAGrowingHeapHaveFewBases) {
     files.push_back(from.write(rows));
   }
   std::vector<std::string> named;
-  for (const auto& [epoch, bytes] : from.catalogue.file_bytes) named.push_back(files[epoch]);
+  for (const auto& [epoch, bytes] : from.last.catalogue.file_bytes) named.push_back(files[epoch]);
   EXPECT_EQ(named.size(), 8);
   Place to;
   const LoadedHeap loaded = to.load(named);
@@ -245,13 +246,12 @@ TEST(LaterParts, OfAGrowingHeapHaveFewBases) {
 TEST(Heaps, ThatGainARemoteAfterTracingAreNotWritten) {
   Place from;
   const Value top = from.pair({}, {});
-  HeapWriter writer(from.machine, [](Value /*remote*/) { return Value{}; }, from.catalogue.tracts, 1);
+  HeapWriter writer(from.machine, [](Value /*remote*/) { return Value{}; }, from.last, 1);
   writer.keep(top);
   writer.trace();
   top.pointer(0) = from.machine.make_remote(0, 1);
-  Output out([](std::string_view /*frame*/) {}, from.catalogue, 1, 1);
-  writer.write(out);
-  EXPECT_THAT([&] { out.finish(); }, ThrowsMessage<Error>(HasSubstr("has changed")));
+  blob::Output out([](std::string_view /*frame*/) {}, from.last.catalogue, 1, 1);
+  EXPECT_THAT([&] { writer.write(out); }, ThrowsMessage<Error>(HasSubstr("has changed")));
 }
 
 TEST(Words, OfEveryLengthArePackedAndRepeatsTakeOneByte) {

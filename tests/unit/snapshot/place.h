@@ -10,8 +10,8 @@
 namespace lazuli::snapshot {
 
 struct Place : machine::Host {
-  explicit Place(size_t limit_bytes = size_t{256} << 20)
-      : machine({.heap = {.limit_bytes = limit_bytes}}, *this) {}
+  explicit Place(size_t limit_bytes = size_t{256} << 20, Disk* disk = nullptr)
+      : machine({.heap = {.limit_bytes = limit_bytes}, .disk = disk}, *this) {}
   std::optional<std::string_view> input_chunk(uint64_t /*index*/) override { return ""; }
 
   Value pair(Value first, Value second) {
@@ -34,19 +34,18 @@ struct Place : machine::Host {
     return made;
   }
 
-  wire::Summary write(const std::vector<Value>& kept, const Sink& sink,
+  wire::Summary write(const std::vector<Value>& kept, const blob::Sink& sink,
                       const std::vector<Value>& mentioned = {}) {
-    if (!builds_on_last) catalogue = {};
+    if (!builds_on_last) last = {};
     HeapWriter writer(
-        machine, [](Value remote) { return remote.pointers().empty() ? remote : remote.pointer(0); },
-        catalogue.tracts, threads);
+        machine, [](Value remote) { return remote.pointers().empty() ? remote : remote.pointer(0); }, last,
+        threads);
     for (const Value value : kept) writer.keep(value);
     for (const Value value : mentioned) writer.mention(value);
     writer.trace();
-    Output out(sink, catalogue, ++epoch, threads);
+    blob::Output out(sink, last.catalogue, ++epoch, threads);
     wire::Summary summary;
     summary.set_heap_bytes(writer.write(out));
-    out.finish();
     return summary;
   }
 
@@ -64,14 +63,16 @@ struct Place : machine::Host {
   LoadedHeap load(const std::string& bytes) { return load(std::vector{bytes}); }
 
   LoadedHeap load(const std::vector<std::string>& files) {
-    Stock stock;
+    blob::Stock stock;
     for (const std::string& file : files) {
       stock.begin_file();
       for (size_t at = 0; at < file.size(); at += 1001) stock.add(file.substr(at, 1001), nullptr);
     }
-    Input in(stock, threads);
+    blob::Input in(stock, threads);
     LoadedHeap loaded = load_heap(machine, in, spills);
     in.finish();
+    last = loaded.recollection;
+    last.catalogue = stock.catalogue(in.key());
     return loaded;
   }
 
@@ -80,7 +81,7 @@ struct Place : machine::Host {
   size_t threads = 1;
   bool spills = false;
   bool builds_on_last = false;
-  Catalogue catalogue;
+  Recollection last;
   uint32_t epoch = 0;
 };
 

@@ -9,7 +9,7 @@
 #include <string_view>
 #include <vector>
 
-namespace lazuli::snapshot {
+namespace lazuli::blob {
 
 template <typename T>
 struct ScratchAllocator {
@@ -43,4 +43,4 @@ inline void advise(std::string_view bytes, int advice) {
             advice);
 }
 
-}  // namespace lazuli::snapshot
+}  // namespace lazuli::blob

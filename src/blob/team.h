@@ -1,12 +1,13 @@
 // Threads that do one piece of work beside their caller, on the cores that the stopped evaluators leave idle.
 #pragma once
 
+#include <atomic>
 #include <csignal>
 #include <functional>
 #include <future>
 #include <vector>
 
-namespace lazuli::snapshot {
+namespace lazuli::blob {
 
 class Team {
  public:
@@ -41,4 +42,20 @@ class Team {
   std::vector<std::future<void>> helpers_;
 };
 
-}  // namespace lazuli::snapshot
+// Calls `work(index, tool)` for each index, where one call takes about as long as starting a thread. Each
+// thread has a Tool of its own.
+template <typename Tool, typename Work>
+void for_each_in_parallel(size_t count, size_t threads, const Work& work) {
+  constexpr size_t kCallsPerHelper = 16;
+  std::atomic<size_t> begun = 0;
+  const auto take_turns = [&] {
+    Tool tool;
+    for (size_t index = begun++; index < count; index = begun++) work(index, tool);
+  };
+  Team team(threads, take_turns);
+  for (size_t helpers = count / kCallsPerHelper; helpers > 0; --helpers) team.grow();
+  take_turns();
+  team.wait();
+}
+
+}  // namespace lazuli::blob

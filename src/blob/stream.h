@@ -1,18 +1,19 @@
 // The files of a part. Each is a series of frames in no order, and then perhaps zeros. The last frame of the
-// newest has the *sections*, each after its size. The first of those names the frames of the part, in order.
-// See Note [Bases]. Each object is for one thread, and starts others of its own.
+// newest has the key, the ids of the part's blobs in order, and the *sections*, each after its size. See Note
+// [Bases]. Each object is for one thread, and starts others of its own.
 #pragma once
 
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/bytes.h"
-#include "snapshot/stock.h"
+#include "blob/stock.h"
 
-namespace lazuli::snapshot {
+namespace lazuli::blob {
 
 // It gets whole frames, from several threads at once.
 using Sink = std::function<void(std::string_view)>;
@@ -22,31 +23,36 @@ inline constexpr size_t kFrameWords = size_t{32} << 10;
 
 class Output {
  public:
-  // Gives a frame's words, which it may have put in a buffer of kFrameWords or more. It is called from any
+  // Gives a blob's words, which it may have put in the buffer. It is called from any
   // thread, and perhaps twice.
   using Fill = std::function<Words(size_t number, Scratch<uint64_t>& buffer)>;
 
   // It brings the catalogue up to date.
-  Output(Sink sink, Catalogue& catalogue, uint32_t epoch, size_t threads)
-      : sink_(std::move(sink)), catalogue_(catalogue), epoch_(epoch), threads_(threads) {}
+  Output(Sink sink, Catalogue& catalogue, uint32_t file, size_t threads)
+      : sink_(std::move(sink)), catalogue_(catalogue), file_(file), threads_(threads) {}
 
   void write_sized(std::string_view bytes) { sections_.sized(bytes); }
-  // `fill` is called only by finish().
-  void write_frames(size_t count, Fill fill);
+  // Returns the number of the first. `fill` is called only by finish().
+  size_t write_blobs(size_t count, Fill fill);
+  // The caller knows what that blob would come to. It is then not filled while a base has it.
+  void presume(size_t number, const Id& id) { ids_[number] = id; }
   void finish();
+  // After that.
+  [[nodiscard]] Id id(size_t number) const { return ids_[number].value(); }
 
  private:
   // Those that the catalogue lacks.
-  void write_new(const std::vector<size_t>& numbers);
+  void write_new();
+  [[nodiscard]] std::vector<Id> ids() const;
 
   Sink sink_;
   Catalogue& catalogue_;
   std::mutex catalogue_mutex_;
-  uint32_t epoch_;
+  uint32_t file_;
   size_t threads_;
   ByteWriter sections_;
-  std::map<size_t, Fill> fills_;  // By the number of the first frame.
-  std::vector<FrameId> ids_;
+  std::map<size_t, Fill> fills_;  // By the number of the first blob.
+  std::vector<std::optional<Id>> ids_;
 };
 
 // Every call throws Error if the bytes are damaged or end early.
@@ -66,10 +72,15 @@ class Input {
   // Checks that nothing is left.
   void finish() const;
 
+  [[nodiscard]] const Key& key() const { return key_; }
+  [[nodiscard]] Id next_id() const { return frames_.at(frames_read_)->id; }
+
  private:
   Words expand(size_t number, Expander& expander);
+  Words check(Words words, const Id& id) const;  // NOLINT(modernize-use-nodiscard)
 
   size_t threads_;
+  Key key_;
   Expander expander_;
   Expander sections_expander_;
   ByteReader sections_{{}};
@@ -77,4 +88,4 @@ class Input {
   size_t frames_read_ = 0;
 };
 
-}  // namespace lazuli::snapshot
+}  // namespace lazuli::blob

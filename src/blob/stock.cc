@@ -1,11 +1,11 @@
-#include "snapshot/stock.h"
+#include "blob/stock.h"
 
 #include <cstring>
 #include <utility>
 
 #include "base/error.h"
 
-namespace lazuli::snapshot {
+namespace lazuli::blob {
 
 Words Stock::Frame::use(Expander& expander) {
   std::string read(extent ? extent->bytes() : 0, 0);
@@ -22,11 +22,13 @@ void Stock::Frame::drop() {
 }
 
 void Stock::begin_file() {
+  ++files_;
   partial_.clear();
   last_ = nullptr;
 }
 
 void Stock::add(std::string_view bytes, Disk* disk) {
+  constexpr size_t kMostReservedBytes = size_t{1} << 20;
   const auto fill_to = [&](size_t size) {
     const std::string_view more = bytes.substr(0, size - std::min(size, partial_.size()));
     partial_ += more;
@@ -35,8 +37,12 @@ void Stock::add(std::string_view bytes, Disk* disk) {
   };
   for (FrameHead head; fill_to(sizeof head);) {
     std::memcpy(&head, partial_.data(), sizeof head);
-    if (head.frame_bytes < sizeof head || !fill_to(head.frame_bytes)) return;
+    if (head.frame_bytes < sizeof head) return;
+    partial_.reserve(std::min<size_t>(head.frame_bytes, kMostReservedBytes));
+    if (!fill_to(head.frame_bytes)) return;
     Frame& frame = frames_.emplace_back(std::exchange(partial_, {}));
+    frame.id = head.id;
+    frame.place = {kFirstRestoredFile + files_ - 1, static_cast<uint32_t>(head.frame_bytes)};
     last_ = by_id_[head.id] = &frame;
     if (disk != nullptr) frame.extent = disk->write(frame.bytes);
     if (frame.extent) std::string().swap(frame.bytes);
@@ -49,7 +55,7 @@ Stock::Frame& Stock::last() {
   return *last_;
 }
 
-Stock::Frame& Stock::find(const FrameId& id) {
+Stock::Frame& Stock::find(const Id& id) {
   const auto found = by_id_.find(id);
   if (found == by_id_.end()) throw Error("a part of a snapshot lacks some of its data");
   return *found->second;
@@ -61,4 +67,13 @@ void Stock::drop_unused() {
   }
 }
 
-}  // namespace lazuli::snapshot
+Catalogue Stock::catalogue(const Key& key) const {
+  Catalogue made{.key = key};
+  for (const Frame& frame : frames_) {
+    made.blobs[frame.id] = frame.place;
+    made.file_bytes[frame.place.file] += frame.place.bytes;
+  }
+  return made;
+}
+
+}  // namespace lazuli::blob

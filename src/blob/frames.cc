@@ -1,5 +1,5 @@
 // The words have been packed first if they expand to fewer bytes than their own.
-#include "snapshot/frames.h"
+#include "blob/frames.h"
 
 #include <zstd.h>
 
@@ -7,10 +7,9 @@
 #include <new>
 
 #include "base/error.h"
-#include "base/sha256.h"
 #include "base/word_packing.h"
 
-namespace lazuli::snapshot {
+namespace lazuli::blob {
 namespace {
 
 constexpr int kLevel = -1;
@@ -38,17 +37,11 @@ FrameHead FrameHead::at(std::string_view bytes) {
   return head;
 }
 
-FrameId id_of(Words words) {
-  FrameId id;
-  std::memcpy(id.data(), sha256({bytes_of(words)}).bytes.data(), sizeof id);
-  return id;
-}
-
 Compressor::Compressor() : context_(ZSTD_createCCtx(), ZSTD_freeCCtx) {
   if (!context_) throw std::bad_alloc();
 }
 
-std::string_view Compressor::frame_of(Words words, const FrameId& id) {
+std::string_view Compressor::frame_of(Words words, const Id& id) {
   constexpr size_t kSampleWords = 512;
   std::string_view bytes = bytes_of(words);
   // Packing would only hide the patterns of text.
@@ -81,8 +74,7 @@ Words Expander::words_of(std::string_view frame) {
   char* const to = is_packed ? room_in(packed_, bytes) : reinterpret_cast<char*>(words.data());
   checked(ZSTD_decompressDCtx(context_.get(), to, bytes, frame.data(), frame.size()));
   if (is_packed) unpack({to, bytes}, words);
-  if (id_of(words) != head.id) throw Error("a part of a snapshot is damaged");
   return words;
 }
 
-}  // namespace lazuli::snapshot
+}  // namespace lazuli::blob

@@ -1,24 +1,18 @@
-// One frame of a part's file: a head, and then its bytes, compressed by Zstandard. Each object is for one
-// thread.
+// A *frame* is a blob as a file has it: a head, and then its bytes, compressed by Zstandard. Each object is
+// for one thread.
 #pragma once
 
 #include <memory>
 #include <span>
 #include <string_view>
 
-#include "snapshot/catalogue.h"
-#include "snapshot/scratch.h"
+#include "blob/id.h"
+#include "blob/scratch.h"
 
 struct ZSTD_CCtx_s;
 struct ZSTD_DCtx_s;
 
-namespace lazuli::snapshot {
-
-using Words = std::span<const uint64_t>;
-
-inline std::string_view bytes_of(Words words) {
-  return {reinterpret_cast<const char*>(words.data()), words.size_bytes()};
-}
+namespace lazuli::blob {
 
 struct FrameHead {
   // Throws Error unless the whole frame is there.
@@ -26,16 +20,14 @@ struct FrameHead {
 
   uint64_t frame_bytes = 0;  // With this head.
   uint64_t words = 0;
-  FrameId id{};
+  Id id{};
 };
-
-FrameId id_of(Words words);
 
 // What either gives is valid until its next call.
 class Compressor {
  public:
   Compressor();
-  std::string_view frame_of(Words words, const FrameId& id);
+  std::string_view frame_of(Words words, const Id& id);
 
  private:
   std::unique_ptr<ZSTD_CCtx_s, size_t (*)(ZSTD_CCtx_s*)> context_;
@@ -46,7 +38,7 @@ class Compressor {
 class Expander {
  public:
   Expander();
-  // Throws Error if it is damaged.
+  // Throws Error if it is malformed. The caller checks the id.
   Words words_of(std::string_view frame);
 
  private:
@@ -55,4 +47,4 @@ class Expander {
   Scratch<uint64_t> words_;
 };
 
-}  // namespace lazuli::snapshot
+}  // namespace lazuli::blob

@@ -1,80 +1,74 @@
-#include "snapshot/stream.h"
+#include "blob/stream.h"
 
 #include <cstring>
-#include <numeric>
 
 #include "base/error.h"
-#include "snapshot/team.h"
+#include "blob/team.h"
 
-namespace lazuli::snapshot {
-namespace {
+namespace lazuli::blob {
 
-// Each thread has a Tool of its own.
-template <typename Tool, typename Work>
-void for_each_frame(size_t count, size_t threads, const Work& work) {
-  constexpr size_t kFramesPerHelper = 16;
-  std::atomic<size_t> begun = 0;
-  const auto take_turns = [&] {
-    Tool tool;
-    for (size_t index = begun++; index < count; index = begun++) work(index, tool);
-  };
-  Team team(threads, take_turns);
-  for (size_t helpers = count / kFramesPerHelper; helpers > 0; --helpers) team.grow();
-  take_turns();
-  team.wait();
-}
-
-}  // namespace
-
-void Output::write_frames(size_t count, Fill fill) {
+size_t Output::write_blobs(size_t count, Fill fill) {
   fills_[ids_.size()] = std::move(fill);
   ids_.resize(ids_.size() + count);
+  return ids_.size() - count;
 }
 
-void Output::write_new(const std::vector<size_t>& numbers) {
+void Output::write_new() {
   struct Tool {
     Compressor compressor;
-    Scratch<uint64_t> buffer = Scratch<uint64_t>(kFrameWords);
+    Scratch<uint64_t> buffer;
   };
-  for_each_frame<Tool>(numbers.size(), threads_, [&](size_t index, Tool& tool) {
+  std::vector<size_t> numbers;
+  for (size_t number = 0; const std::optional<Id>& id : ids_) {
+    if (!id || !catalogue_.blobs.contains(*id)) numbers.push_back(number);
+    ++number;
+  }
+  for_each_in_parallel<Tool>(numbers.size(), threads_, [&](size_t index, Tool& tool) {
     const size_t number = numbers[index];
     const auto& [first, fill] = *std::prev(fills_.upper_bound(number));
     const Words words = fill(number - first, tool.buffer);
-    const FrameId id = ids_[number] = id_of(words);
+    const Id id = ids_[number].emplace(catalogue_.key.id_of(words));
     std::unique_lock lock(catalogue_mutex_);
-    if (!catalogue_.frames.try_emplace(id).second) return;
+    if (!catalogue_.blobs.try_emplace(id).second) return;
     lock.unlock();
     const std::string_view frame = tool.compressor.frame_of(words, id);
     sink_(frame);
     lock.lock();
-    catalogue_.frames[id] = {epoch_, static_cast<uint32_t>(frame.size())};
-    catalogue_.file_bytes[epoch_] += frame.size();
+    catalogue_.blobs[id] = {file_, static_cast<uint32_t>(frame.size())};
+    catalogue_.file_bytes[file_] += frame.size();
   });
 }
 
+std::vector<Id> Output::ids() const {
+  std::vector<Id> all;
+  for (size_t number = 0; number < ids_.size(); ++number) all.push_back(id(number));
+  return all;
+}
+
 void Output::finish() {
-  std::vector<size_t> numbers(ids_.size());
-  std::iota(numbers.begin(), numbers.end(), 0);
-  write_new(numbers);
-  catalogue_.narrow_to(ids_, epoch_);
-  std::erase_if(numbers, [&](size_t number) { return catalogue_.frames.contains(ids_[number]); });
-  write_new(numbers);
+  write_new();
+  catalogue_.narrow_to(ids(), file_);
+  write_new();
 
   ByteWriter names;
+  for (const uint64_t word : catalogue_.key.words) names.word(word);
   names.varint(ids_.size());
-  for (const FrameId& id : ids_) {
+  for (const Id& id : ids()) {
     for (const uint64_t word : id) names.word(word);
   }
   names.varint(sections_.view().size());
   Scratch<uint64_t> words((names.view().size() + sections_.view().size()) / sizeof(uint64_t) + 1);
   std::ranges::copy(sections_.take(),
                     std::ranges::copy(names.view(), reinterpret_cast<char*>(words.data())).out);
-  sink_(Compressor().frame_of(words, id_of(words)));
+  sink_(Compressor().frame_of(words, catalogue_.key.id_of(words)));
 }
 
 Input::Input(Stock& stock, size_t threads) : threads_(threads) {
   ++stock.last().uses;
-  ByteReader in(bytes_of(stock.last().use(sections_expander_)));
+  const Words words = stock.last().use(sections_expander_);
+  ByteReader in(bytes_of(words));
+  key_ = {{in.word(), in.word(), in.word(), in.word()}};
+  check(words, stock.last().id);
   frames_.resize(in.count());
   for (Stock::Frame*& frame : frames_) {
     frame = &stock.find({in.word(), in.word()});
@@ -86,11 +80,16 @@ Input::Input(Stock& stock, size_t threads) : threads_(threads) {
 
 Words Input::expand(size_t number, Expander& expander) {
   if (number >= frames_.size()) throw Error("a part of a snapshot ends early");
-  return frames_[number]->use(expander);
+  return check(frames_[number]->use(expander), frames_[number]->id);
+}
+
+Words Input::check(Words words, const Id& id) const {
+  if (key_.id_of(words) != id) throw Error("a part of a snapshot is damaged");
+  return words;
 }
 
 void Input::read_frames(size_t count, const Use& use) {
-  for_each_frame<Expander>(count, threads_, [&](size_t number, Expander& expander) {
+  for_each_in_parallel<Expander>(count, threads_, [&](size_t number, Expander& expander) {
     const size_t index = frames_read_ + number;
     if (index >= frames_.size() || frames_[index] != nullptr) use(number, expand(index, expander));
   });
@@ -111,4 +110,4 @@ void Input::finish() const {
   if (!sections_.done() || frames_read_ < frames_.size()) throw Error("a part of a snapshot is too long");
 }
 
-}  // namespace lazuli::snapshot
+}  // namespace lazuli::blob

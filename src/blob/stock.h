@@ -9,9 +9,10 @@
 
 #include "base/disk.h"
 #include "base/error.h"
-#include "snapshot/frames.h"
+#include "blob/catalogue.h"
+#include "blob/frames.h"
 
-namespace lazuli::snapshot {
+namespace lazuli::blob {
 
 class Stock {
  public:
@@ -22,30 +23,35 @@ class Stock {
   };
 
   struct Frame {
-    // Any threads may call it, `uses` times in all. Throws Error if it is damaged.
+    // Any threads may call it, `uses` times in all. Throws Error if it is malformed.
     Words use(Expander& expander);
     void drop();
 
     std::string bytes;
     std::optional<Disk::Extent> extent;  // In their place.
+    Id id{};
+    Catalogue::Place place;
     std::atomic<size_t> uses = 0;
   };
 
-  // The newest file must come last. One that breaks off may be begun again.
+  // The newest file must come last.
   void begin_file();
   // The frames that these bytes complete go to the disk, unless that is null or full.
   void add(std::string_view bytes, Disk* disk);
 
   // Both throw Error if there is none.
   Frame& last();
-  Frame& find(const FrameId& id);
+  Frame& find(const Id& id);
   void drop_unused();
+  // Of all that has come, with the numbers of restored files.
+  [[nodiscard]] Catalogue catalogue(const Key& key) const;
 
  private:
+  uint32_t files_ = 0;
   std::string partial_;
   std::deque<Frame> frames_;
-  absl::flat_hash_map<FrameId, Frame*> by_id_;
+  absl::flat_hash_map<Id, Frame*> by_id_;
   Frame* last_ = nullptr;
 };
 
-}  // namespace lazuli::snapshot
+}  // namespace lazuli::blob
