@@ -8,6 +8,7 @@ PROGRAMS = {program.name: program for program in find_programs()}
 
 
 @pytest.mark.parametrize("setting", [{"LAZULI_TINY_TABLES": "1"}, {"LAZULI_MAIL_BYTES": "0"}], ids=["tiny", "no-mail"])
-@pytest.mark.parametrize("name", ["library/table_model", "library/table_keys", "library/table_laziness"])
+@pytest.mark.parametrize("name", ["library/table_model", "library/table_keys", "library/table_laziness",
+                                  "library/table_ranks"])
 def test_prints_what_ghc_prints(name, setting):
     assert_prints_expected(PROGRAMS[name], evaluate(PROGRAMS[name], **setting))

@@ -109,11 +109,12 @@ constexpr std::array kIdioms{
 };
 
 constexpr std::array kTables{
-    Line{"tables", "levels 600", 8},  Line{"tables", "path 200", 8},  Line{"tables", "rounds 200", 8},
-    Line{"tables", "burst 400", 4},   Line{"tables", "lists 200", 4}, Line{"tables", "shapes 40", 4},
-    Line{"tables", "joins 40", 8},    Line{"tables", "sparks 30", 8}, Line{"tables", "nested 30", 8},
-    Line{"tables", "state 40", 4},    Line{"tables", "search 12", 8}, Line{"tables", "error 60", 4},
-    Line{"tables", "unneeded 40", 4}, Line{"tables", "loop 30", 2},   Line{"tables", "guess 40", 4},
+    Line{"tables", "levels 600", 8},     Line{"tables", "path 200", 8},  Line{"tables", "rounds 200", 8},
+    Line{"tables", "burst 400", 4},      Line{"tables", "lists 200", 4}, Line{"tables", "shapes 40", 4},
+    Line{"tables", "joins 40", 8},       Line{"tables", "sparks 30", 8}, Line{"tables", "nested 30", 8},
+    Line{"tables", "state 40", 4},       Line{"tables", "search 12", 8}, Line{"tables", "error 60", 4},
+    Line{"tables", "unneeded 40", 4},    Line{"tables", "loop 30", 2},   Line{"tables", "guess 40", 4},
+    Line{"tables", "undirected 700", 8}, Line{"tables", "beam 150", 4},
 };
 
 constexpr std::array kRegions{

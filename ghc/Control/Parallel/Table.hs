@@ -6,11 +6,12 @@
 -- This is the plain definition: a table is a Map from flat forms, on one core.
 module Control.Parallel.Table
   ( Key, Table, empty, fromList, fromListWith, regroup, mapWithKey, filterWithKey
-  , unionWith, intersectionWith, difference, size, lookup, member, toList, keys, elems, reduce, levels, shortestPath
+  , unionWith, intersectionWith, difference, smallest, size, lookup, member, toList, keys, elems, reduce
+  , levels, levelsUndirected, shortestPath
   ) where
 
 import Control.DeepSeq (NFData (..))
-import Data.List (find, foldl')
+import Data.List (find, foldl', sortOn)
 import qualified Data.Map.Strict as Map
 import GHC.Conc (pseq)
 import Lazuli.Key
@@ -72,6 +73,14 @@ intersectionWith f left (Table !right) =
 difference :: Key k => Table k a -> Table k b -> Table k a
 difference (Table !left) (Table !right) = Table (Map.difference left right)
 
+smallest :: (Key k, Key v, Ord o) => Int -> (k -> v -> o) -> Table k v -> Table k v
+smallest wanted rank table@(Table entries)
+  | wanted <= 0 = empty
+  | otherwise = foldr pseq (Table (Map.fromList (map snd (take wanted (sortOn fst ranked))))) ranks
+  where
+    ranks = map (uncurry rank) (toList table)
+    ranked = zip ranks (Map.toAscList entries)
+
 size :: Table k v -> Int
 size (Table entries) = Map.size entries
 
@@ -101,12 +110,21 @@ reduce combine zero f (Table entries) = if Map.null entries then zero else combi
            in a `pseq` b `pseq` combine a b
 
 levels :: Key s => (s -> [s]) -> [s] -> [Table s ()]
-levels next = go empty
+levels next = levelsWith (\seen _ new -> Map.union seen new) next
+
+levelsUndirected :: Key s => (s -> [s]) -> [s] -> [Table s ()]
+levelsUndirected next = levelsWith (\_ previous new -> Map.union previous new) next
+
+type States s = Map.Map Flat (Entry s ())
+
+-- | The function gives the states to leave out of the next level, from those left out so far and the last two levels.
+levelsWith :: Key s => (States s -> States s -> States s -> States s) -> (s -> [s]) -> [s] -> [Table s ()]
+levelsWith remember next = go Map.empty Map.empty
   where
-    go seen@(Table old) found = case difference (fromList [(s, ()) | s <- found]) seen of
+    go seen previous found = case difference (fromList [(s, ()) | s <- found]) (Table seen) of
       level@(Table new)
         | Map.null new -> []
-        | otherwise -> level : go (Table (Map.union old new)) (concatMap next (keys level))
+        | otherwise -> level : go (remember seen previous new) new (concatMap next (keys level))
 
 shortestPath :: Key s => (s -> [s]) -> (s -> Bool) -> [s] -> Maybe [s]
 shortestPath next isGoal = search [] . levels next

@@ -9,11 +9,11 @@ module Control.Parallel.Table
     -- * Making
   , empty, fromList, fromListWith
     -- * Changing
-  , regroup, mapWithKey, filterWithKey, unionWith, intersectionWith, difference
+  , regroup, mapWithKey, filterWithKey, unionWith, intersectionWith, difference, smallest
     -- * Reading
   , size, lookup, member, toList, keys, elems, reduce
     -- * Searching
-  , levels, shortestPath
+  , levels, levelsUndirected, shortestPath
   ) where
 
 import Control.DeepSeq (NFData (..))
@@ -25,6 +25,7 @@ import Lazuli.Key
 import Lazuli.Prim (Box (..))
 import Lazuli.Table.Block
 import Lazuli.Table.Levels
+import Lazuli.Table.Ranks
 import Lazuli.Table.Rounds
 import Lazuli.Table.Trie
 import Prelude hiding (lookup)
@@ -86,7 +87,7 @@ exchange merge layout write table = keeping table $ withTicket sourceDepth $ \ti
       !inbox = inboxOf ticket sent
       !depth = max sourceDepth (depthFor (sum [count outbox | Sent _ outbox <- sent] `quot` 4))
       !lease = leaseFor ticket inbox
-      target zone = Box (stow (spared ticket zone (receive (Combine merge) inbox zone)))
+      target zone = Box (stow (receive (Combine merge) ticket inbox zone id))
    in lease `pseq` assemble depth lease (overZones (forTargets ticket) depth target)
   where
     sourceDepth = workDepth table
@@ -106,14 +107,26 @@ mapWithKey f table = inPlace (\zone part -> build zone layout write (3 * entries
     layout = layoutOf (undefined :: k) (undefined :: w)
     write (block, i) draft = let !keyed = copyKey layout block i draft in putValue layout (apply f block i) keyed
 
-filterWithKey :: forall k v. (Key k, Key v) => (k -> v -> Bool) -> Table k v -> Table k v
+filterWithKey :: (Key k, Key v) => (k -> v -> Bool) -> Table k v -> Table k v
 {-# INLINE filterWithKey #-}
-filterWithKey keep table = inPlace (\zone part -> build zone layout write (entriesIn part) (entries (,) part)) table
+filterWithKey keep table = filterAt (apply keep) table
+
+filterAt :: forall k v. (Key k, Key v) => (Block -> Int -> Bool) -> Table k v -> Table k v
+{-# INLINE filterAt #-}
+filterAt keep table = inPlace (\zone part -> build zone layout write (entriesIn part) (entries (,) part)) table
   where
     layout = layoutOf (undefined :: k) (undefined :: v)
     write (block, i) draft
-      | apply keep block i = let !keyed = copyKey layout block i draft in copyValue layout block i keyed
+      | keep block i = let !keyed = copyKey layout block i draft in copyValue layout block i keyed
       | otherwise = draft
+
+-- | So many entries of least rank. The table's order breaks ties.
+smallest :: (Key k, Key v, Ord o) => Int -> (k -> v -> o) -> Table k v -> Table k v
+{-# INLINE smallest #-}
+smallest wanted rank table = leastOf (Ranking sample split) wanted table
+  where
+    sample gap part = sampleOf (apply rank) gap part
+    split isLower mark rest = filterAt (\block i -> isUpTo mark (apply rank block i) block i == isLower) rest
 
 -- | Works on two tables zone by zone, where the test says of their counts that there may be a result.
 zipped :: (Bool -> Bool -> Bool) -> (Zone -> Trie -> Trie -> Trie) -> Table k a -> Table k b -> Table k c
@@ -121,7 +134,6 @@ zipped :: (Bool -> Bool -> Bool) -> (Zone -> Trie -> Trie -> Trie) -> Table k a 
 zipped mayHaveAny work left right =
   left `pseq` right `pseq` assemble depth (leasesOf left <> leasesOf right) (overZones noTicket depth task)
   where
-    leasesOf (Table _ _ leases) = leases
     depth = max (workDepth left) (workDepth right)
     task zone = case (viewOf zone left, viewOf zone right) of
       (a@(View _ first), b@(View _ second))

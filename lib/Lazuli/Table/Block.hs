@@ -7,7 +7,7 @@
 -- src/table/kernels.h. The rules of Lazuli.Flat hold for it.
 module Lazuli.Table.Block
   ( Block, Sieve, Span (..), Zone, Repeats (..), Layout, entriesIn, rootZone, zoneOf, depthOf
-  , maxWeight, countOf, weightOf, repeatsIn, hashAt, keyAt, valueAt, isSameKey, spanIn, indexOf
+  , maxWeight, countOf, weightOf, repeatsIn, hashAt, keyAt, valueAt, restOfKey, isSameKey, spanIn, indexOf
   , layoutOf, begin, isFull, restart, putKey, copyKey, putValue, copyValue
   , sortDraft, single, uniteBlocks, uniteOrTrim, sieveOf, subtractBlocks, combineRepeats, halve, itemsOf, entered
   ) where
@@ -108,6 +108,10 @@ copyWords !source !from !to !at !target
 valueAt :: Key v => Block -> Int -> v
 {-# INLINE valueAt #-}
 valueAt block i = withTail block i (\_ at _ -> getWhole block at)
+
+-- | The words that order the keys of one hash.
+restOfKey :: Block -> Int -> [Int]
+restOfKey block i = withTail block i (\from to _ -> map (index64 block) [from .. to - 1])
 
 isSameKey :: Block -> Int -> Block -> Int -> Bool
 {-# INLINE isSameKey #-}

@@ -1,8 +1,9 @@
 {-# LANGUAGE BangPatterns #-}
 {-# LANGUAGE ScopedTypeVariables #-}
 
--- | Breadth-first search. Each shard keeps the states that it has seen as a few tries of growing sizes.
-module Lazuli.Table.Levels (levels) where
+-- | Breadth-first search. Each shard keeps the states that it has seen as a few tries of growing sizes, unless the last
+-- two levels are enough.
+module Lazuli.Table.Levels (levels, levelsUndirected) where
 
 import Control.Parallel (pseq)
 import Lazuli.Flat (Draft)
@@ -21,9 +22,18 @@ data Outlet = Posted !Int | Piled !Pile
 -- | Writes the successors of some states.
 type Expander = [Span] -> Writer Outlet
 
-levels :: forall s. Key s => (s -> [s]) -> [s] -> [Table s ()]
+levels :: Key s => (s -> [s]) -> [s] -> [Table s ()]
 {-# INLINE levels #-}
-levels next starts = search layout expand first
+levels next starts = levelsWith (\first -> let !box = far [first] in Runs (itemsOf [box]) NoLease) next starts
+
+-- | Each level is the successors of the last, less that level and the one before.
+levelsUndirected :: Key s => (s -> [s]) -> [s] -> [Table s ()]
+{-# INLINE levelsUndirected #-}
+levelsUndirected next starts = levelsWith (\_ -> Previous (Table 0 Empty NoLease)) next starts
+
+levelsWith :: forall s. Key s => (Trie -> Past s) -> (s -> [s]) -> [s] -> [Table s ()]
+{-# INLINE levelsWith #-}
+levelsWith pastOf next starts = search layout expand pastOf first
   where
     layout = layoutOf (undefined :: s) ()
     {-# INLINE write #-}
@@ -39,17 +49,19 @@ levels next starts = search layout expand first
       OneWord -> toWord s /= toWord t
       _ -> True
 
--- | The depth of the shards, the count of states, and each shard's tries, smallest first. The last outboxes
--- stay for one more round, in case a node dies before its spares have left.
-data Seen = Seen !Int !Int !(Items (Far [Trie])) !Leases [Sent]
+-- | The depth of the shards, the count of states, and what is kept of them. The last outboxes stay for one more round,
+-- in case a node dies before its spares have left.
+data Seen s = Seen !Int !Int !(Past s) [Sent]
+
+-- | Each shard's tries, smallest first, and their leases. Or else just the level before the last.
+data Past s = Runs !(Items (Far [Trie])) !Leases | Previous !(Table s ())
 
 -- | A shard's new states, and all that it has seen. To enter the second would fetch it.
 data Absorbed = Absorbed !Trie (Far [Trie])
 
-search :: Layout -> Expander -> Trie -> [Table s ()]
+search :: Layout -> Expander -> (Trie -> Past s) -> Trie -> [Table s ()]
 {-# NOINLINE search #-}
-search layout expand !first =
-  let !box = far [first] in go 0 (Seen 0 (count first) (itemsOf [box]) NoLease []) (Table 0 first NoLease) Nothing
+search layout expand pastOf !first = go 0 (Seen 0 (count first) (pastOf first) []) (Table 0 first NoLease) Nothing
   where
     go !number seen level@(Table _ trie _) guess
       | count trie == 0 = abandon guess []
@@ -69,28 +81,40 @@ sourcesOf layout expand depth level guess =
   let !ticket = abandon guess (openTicket depth (level, expand))
    in Sources ticket depth (overSpans ticket depth level (Sent 0 Empty) (source layout expand ticket))
 
-step :: Layout -> Expander -> Seen -> Table s () -> Maybe Sources -> (Seen, Table s (), Maybe Sources)
-step layout expand earlier@(Seen old total shards leases _) level guess = keeping earlier $ closing ticket $
+step :: Layout -> Expander -> Seen s -> Table s () -> Maybe Sources -> (Seen s, Table s (), Maybe Sources)
+step layout expand earlier@(Seen old total past _) level guess = keeping earlier $ keeping level $ closing ticket $
   let found = sum [count outbox | Sent _ outbox <- sent]
       !depth = if sourceDepth > 0 then sourceDepth else max least (depthFor (found `quot` 8))
-      before zone = indexItem shards (shiftRight zone (depth - old) - zoneOf old 0)
       -- A few successors go with the targets that they are for, and the other shards have nothing to do.
       !target
         | sourceDepth == 0 && (depth == 0 || depthFor found == 0) =
             let !few = unite KeepOne rootZone [open rootZone (View rootZone outbox) | Sent _ outbox <- sent]
-             in \zone -> case (before zone, unite KeepAll zone [open zone (View rootZone few)]) of
-                  (Box box, Empty) | depth == old -> Box $! Absorbed Empty box
-                  (Box box, !own) -> Box (absorb noTicket old box zone own)
-        | otherwise = \zone ->
-            case before zone of Box box -> Box (absorb ticket old box zone (receive KeepOne inbox zone))
+             in \zone -> case unite KeepAll zone [open zone (View rootZone few)] of
+                  Empty | Just same <- unchanged zone -> Box same
+                  own -> absorbing zone (\novel -> novel own)
+        | otherwise = \zone -> absorbing zone (receive KeepOne ticket inbox zone)
+      boxOf shards zone = indexItem shards (shiftRight zone (depth - old) - zoneOf old 0)
+      unchanged zone = case past of
+        Runs shards _ | depth == old, Box box <- boxOf shards zone -> Just (Absorbed Empty box)
+        Runs _ _ -> Nothing
+        Previous _ -> let !none = far [] in Just (Absorbed Empty none)
+      absorbing zone arrive = case past of
+        Runs shards _ -> case boxOf shards zone of Box box -> Box (absorb old box zone arrive)
+        Previous previous ->
+          let !a = viewOf zone level; !b = viewOf zone previous in Box (absorbBeside a b zone arrive)
       !inbox = inboxOf ticket sent
-      !held = leaseFor ticket inbox <> leases
+      !held = case (past, leaseFor ticket inbox) of
+        (Runs _ leases, lease) -> lease <> leases
+        (Previous previous, NoLease) -> leasesOf level <> leasesOf previous
+        (_, lease) -> lease
       !targets = held `pseq` beginRound (forTargets ticket) depth target
       -- An owner can then expand its new states without waiting for the others.
       !next = if wanted > 0 && wanted <= depth then Just $! guessFrom layout expand depth targets else Nothing
       !results = next `pseq` endRound targets
       !fresh@(Table _ trie _) = assemble depth held [new | Absorbed new _ <- results]
-      !seen = Seen depth (total + count trie) (itemsOf [box | Absorbed _ box <- results]) held sent
+      !seen = case past of
+        Runs _ _ -> Seen depth (total + count trie) (Runs (itemsOf [box | Absorbed _ box <- results]) held) sent
+        Previous _ -> Seen (if isSpread trie then depth else 0) 0 (Previous level) sent
    in (seen, fresh, next)
   where
     -- Many states are a reason to spread, even if the levels are small.
@@ -121,10 +145,21 @@ outboxOf layout expand part = case expand part add (Piled emptyPile) of Piled pi
   where
     add _ (Piled below) draft = Piled (pileDraft KeepOne rootZone layout below draft)
 
+-- | Gives a zone's new states, from a function that leaves the new ones of its successors.
+type Arrival = (Trie -> Trie) -> Trie
+
+-- | It opens the two levels only if it has to subtract them, so a spare needs neither.
+absorbBeside :: View -> View -> Zone -> Arrival -> Absorbed
+{-# NOINLINE absorbBeside #-}
+absorbBeside level previous zone arrive = Absorbed (stow fresh) none
+  where
+    !fresh = arrive (\found -> without zone found [open zone previous, open zone level])
+    !none = far []
+
 -- | What has been seen is that of the zone's ancestor at some depth.
-absorb :: Ticket -> Int -> Far [Trie] -> Zone -> Trie -> Absorbed
+absorb :: Int -> Far [Trie] -> Zone -> Arrival -> Absorbed
 {-# NOINLINE absorb #-}
-absorb ticket old box zone found = case spared ticket zone (without zone found before) of
+absorb old box zone arrive = case arrive (\found -> without zone found before) of
   Empty | ancestor == zone -> Absorbed Empty box
   fresh ->
     let !after = age (count fresh + sum (map count before)) (fresh : before)

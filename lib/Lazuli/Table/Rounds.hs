@@ -11,7 +11,7 @@ module Lazuli.Table.Rounds
   ( Table (..), Ticket, Round, Writer, Outflow, Sent (..), Inbox, Leases (..)
   , depthFor, workDepth, assemble, viewOf, keeping, beginRound, guessAfter, endRound, overZones, overSpans
   , openTicket, closing, withTicket, noTicket, forTargets
-  , postDraft, postPairs, outboxAt, unposted, inboxOf, receive, leaseFor, spared
+  , postDraft, postPairs, outboxAt, unposted, inboxOf, receive, leaseFor, leasesOf
   ) where
 
 import Control.Parallel (par, pseq)
@@ -45,6 +45,9 @@ instance Semigroup Leases where
   NoLease <> b = b
   a <> NoLease = a
   a <> b = Both a b
+
+leasesOf :: Table k v -> Leases
+leasesOf (Table _ _ leases) = leases
 
 -- | For so many entries. Shards grow with the square root, so that the pieces between any two stay about one size.
 depthFor :: Int -> Int
@@ -280,15 +283,16 @@ inboxOf (Ticket exchange) = go 0 []
       go (posted + blocksPosted) (if count outbox > 0 then outbox : outboxes else outboxes) rest
     go posted outboxes [] = let !ordered = reverse outboxes in Inbox exchange posted (far ordered)
 
--- | The entries for a zone. Those of one key are taken in the order of their sources, and combined only at the end.
-receive :: Tidy -> Inbox -> Zone -> Trie
+-- | What a function makes of the entries for a zone, which is then spared. Those of one key are taken in the order of
+-- their sources, and combined only at the end.
+receive :: Tidy -> Ticket -> Inbox -> Zone -> (Trie -> Trie) -> Trie
 {-# NOINLINE receive #-}
-receive tidy (Inbox exchange posted outboxes) zone
-  | exchange == 0 = pull tidy outboxes zone
+receive tidy ticket (Inbox exchange posted outboxes) zone finish
+  | exchange == 0 = finish (pull tidy outboxes zone)
   | posted == 0 = Empty
-  | Just trie <- mail = trie
-  | Just trie <- spare = trie
-  | otherwise = pull tidy outboxes zone
+  | Just trie <- mail = spared ticket zone (finish trie)
+  | Just trie <- spare = spared ticket zone trie
+  | otherwise = spared ticket zone (finish (pull tidy outboxes zone))
   where
     mail = case mailAwait (label exchange zone posted 0 0) of
       Box arrival -> arrival `pseq` collect tidy exchange posted zone

@@ -32,6 +32,10 @@ main = do
   let n = read argument
   case shape of
     "levels" -> print (map T.size (T.levels (next n) [0]))
+    "undirected" -> do
+      let moves s = [(s + 1) `mod` n, (s - 1) `mod` n, 3 * s `mod` n, head [t `div` 3 | t <- [s, s + n, s + 2 * n], t `mod` 3 == 0]]
+      print [(T.size level, T.reduce (+) 0 const level) | level <- T.levelsUndirected moves [1]]
+    "beam" -> print (map digest (take 3 (iterate (T.smallest n (\_ v -> v `mod` 7) . shuffle (4 * n)) (numbers n))))
     "path" -> print (T.shortestPath (map show . next n . read) (== show (n - 2)) ["0"])
     -- Owners begin to expand the last level that is demanded.
     "guess" -> do
