@@ -3,7 +3,19 @@
 #include <algorithm>
 #include <array>
 
+#include "table/packed.h"
+
 namespace lazuli::table {
+namespace {
+
+bool has_no_tails(const Entries& entries) { return entries.shape() == shape_of(0, 0); }
+
+Value make_lasting(heap::Heap& heap, bool may_pack, absl::FunctionRef<void(Allocate)> kernel) {
+  return make_block(heap, Life::kLasting,
+                    [&](Allocate room) { may_pack ? write_packed(kernel, room) : kernel(room); });
+}
+
+}  // namespace
 
 std::span<const Word> words_of(Value bytes) {
   return {bytes.object() + 1, bytes.header().byte_count() / sizeof(Word)};
@@ -26,38 +38,49 @@ Value refuse(heap::Heap& heap, Refusal refusal) {
   return heap.allocate(Header::of_length(Kind::Bytes, static_cast<uint8_t>(refusal)));
 }
 
-std::optional<Views> views_of(Value blocks) {
-  Views views;
+std::optional<Runs> runs_of(Value blocks) {
+  Runs runs;
   for (const Value element : blocks.pointers()) {
     const Value block = follow(element);
     if (!block.is_evaluated()) return std::nullopt;
-    views.emplace_back(words_of(block));
+    runs.push_back(words_of(block));
   }
-  return views;
+  return runs;
+}
+
+Value pack_block(heap::Heap& heap, Value block) {
+  if (!Packed::suits(words_of(block))) return block;
+  return make_block(heap, Life::kLasting,
+                    [&](Allocate room) { Packed::write(Entries(words_of(block)).hashes(), room); });
+}
+
+Value unpack_block(heap::Heap& heap, Value block) {
+  if (!Packed::is_packed(words_of(block))) return block;
+  const Packed packed(words_of(block));
+  return make_block(heap, Life::kUnknown, [&](Allocate room) {
+    Word* const words = room(block_words(packed.size(), shape_of(0, 0), 0));
+    std::ranges::copy(std::initializer_list<Word>{packed.size(), shape_of(0, 0), 0}, words);
+    packed.unpack(packed.all(), words + kHeadWords);
+    words[kHeadWords + packed.size()] = 0;
+  });
+}
+
+Value unite_overlap(heap::Heap& heap, const Overlap& overlap, Repeats repeats) {
+  if (overlap.is_too_heavy()) return refuse(heap, Refusal::kTooHeavy);
+  return make_block(heap, Life::kUnknown, [&](Allocate room) { unite(overlap.pieces(), repeats, room); });
 }
 
 Value unite_blocks(heap::Heap& heap, Value blocks, Zone zone, Repeats repeats) {
-  const std::optional<Views> views = views_of(blocks);
-  if (!views) return refuse(heap, Refusal::kNotHere);
-  Views pieces;
-  size_t weight = 0;
-  Stretch extent{~Word{0}, 0};
-  for (const Entries& view : *views) {
-    const Entries piece = view.within(zone.stretch());
-    if (piece.empty()) continue;
-    pieces.push_back(piece);
-    weight += piece.weight();
-    extent = {std::min(extent.first, piece.hashes().front()), std::max(extent.last, piece.hashes().back())};
-  }
-  if (weight <= max_block_weight() && views->size() == 1 && weight == views->front().weight() &&
-      repeats == Repeats::kKeep)
+  const std::optional<Runs> runs = runs_of(blocks);
+  if (!runs) return refuse(heap, Refusal::kNotHere);
+  const Overlap overlap(*runs, zone);
+  const std::span<const Entries> pieces = overlap.pieces();
+  if (runs->size() == 1 && pieces.size() == 1 && pieces[0].size() == runs->front()[0] &&
+      (repeats == Repeats::kKeep || runs->front()[kRepeatsWord] == 0))
     return follow(blocks.pointer(0));
-  if (weight > max_block_weight() && extent.first != extent.last && zone.depth() < Zone::kMaxDepth)
-    return refuse(heap, Refusal::kTooHeavy);
-  if (pieces.size() == 2 && repeats == Repeats::kKeep)
-    return make_block(heap, Life::kLasting,
-                      [&](Allocate room) { merge(std::span(pieces).first<2>(), room); });
-  return make_block(heap, Life::kUnknown, [&](Allocate room) { unite(pieces, repeats, room); });
+  if (pieces.size() != 2 || repeats != Repeats::kKeep) return unite_overlap(heap, overlap, repeats);
+  return make_lasting(heap, std::ranges::all_of(pieces, has_no_tails),
+                      [&](Allocate room) { merge(pieces.first<2>(), room); });
 }
 
 Value subtract_blocks(heap::Heap& heap, Value blocks, const Peek& peek) {
@@ -76,10 +99,11 @@ Value subtract_blocks(heap::Heap& heap, Value blocks, const Peek& peek) {
     const std::span<const Word> words = read(block, copies[0]);
     const auto sieve =
         has_sieve ? read(follow(blocks.pointer(2 + 2 * i)), copies[1]) : std::span<const Word>();
-    return has_all ? Subtrahend{Entries(words), sieve} : Subtrahend{};
+    return has_all ? Subtrahend{words, sieve} : Subtrahend{};
   };
-  const Value rest = make_block(heap, Life::kLasting, [&](Allocate room) {
-    subtract(Entries(words_of(first)), blocks.pointers().size() / 2, other, room);
+  const Entries entries = unpacked(words_of(first));
+  const Value rest = make_lasting(heap, has_no_tails(entries), [&](Allocate room) {
+    subtract(entries, blocks.pointers().size() / 2, other, room);
   });
   return has_all ? rest : refuse(heap, Refusal::kNotHere);
 }

@@ -27,12 +27,12 @@ class Courier {
   // After anything else but kPlaced it makes ordinary sparks of them.
   virtual Value place(Value thunks, uint64_t exchange, Role role) = 0;
   // The entries are grouped by shard. The wait is for room to post more.
-  virtual Value post(Origin origin, const Entries& entries, bool is_last) = 0;
+  virtual Value post(const Piece& whole, bool is_last) = 0;
   // Every block has been posted. The wait is for those on their way.
   virtual Value await(const Claim& claim) = 0;
   // See Note [Spares].
   virtual bool wants_spare(uint64_t exchange, Zone zone) = 0;
-  virtual Value keep(uint64_t exchange, Zone zone, std::span<const Piece> pieces) = 0;
+  virtual Value keep(uint64_t exchange, Zone zone, std::span<const Run> runs) = 0;
   virtual void add_lease(Value lease, uint64_t exchange) = 0;
   // The wait is for the zone's spare, which the mailbox then has under the claim's exchange.
   virtual Value recall(uint64_t exchange, const Claim& claim) = 0;

@@ -28,6 +28,13 @@ Entries::Entries(std::span<const Word> block)
   tails_ += size() + 1;
 }
 
+Entries Entries::without_tails(std::span<const Word> hashes) {
+  Entries entries;
+  entries.hashes_ = hashes;
+  entries.tails_ = hashes.data();
+  return entries;
+}
+
 Entries Entries::checked(std::span<const Word> block) {
   const auto require = [](bool holds) {
     if (!holds) throw Error("malformed data: a table's block does not add up");

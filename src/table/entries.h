@@ -8,7 +8,11 @@
 // If all tails are alike, the shape is (words of a tail) << 32 | (words of its key), and there is no index.
 // Otherwise the shape is all ones, and the index has (start of the tail) << 32 | (words of its key) for each
 // entry, and once more for the end.
+//
+// A block that lasts and has no tails is packed instead: see table/packed.h.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <algorithm>
 #include <bit>
@@ -68,6 +72,9 @@ inline void append_words(std::string& out, std::span<const Word> words) {
   out.append(reinterpret_cast<const char*>(words.data()), words.size_bytes());
 }
 
+// Gives room for the block that is a kernel's result. Its layout depends on its entries alone.
+using Allocate = absl::FunctionRef<Word*(size_t words)>;
+
 struct Tail {
   const Word* words = nullptr;
   uint32_t key_size = 0;
@@ -88,8 +95,9 @@ struct Entry {
 class Entries {
  public:
   Entries() = default;
-  // For a block that a kernel has made.
+  // For a block that a kernel has made, and that is not packed.
   explicit Entries(std::span<const Word> block);
+  static Entries without_tails(std::span<const Word> hashes);
   // Throws Error unless every entry lies inside the words.
   static Entries checked(std::span<const Word> block);
 

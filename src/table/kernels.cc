@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "table/finder.h"
+#include "table/packed.h"
 
 // Only generated code calls a kernel, and that needs as much. The standard headers must come first.
 #pragma clang attribute push(__attribute__((target("avx2,bmi,bmi2"))), apply_to = function)
@@ -19,7 +20,7 @@
 namespace lazuli::table {
 namespace {
 
-enum class Shelf : uint8_t { kItems, kSpare };
+enum class Shelf : uint8_t { kItems, kSpare, kDealt };
 
 // What was there is lost.
 template <typename Item, Shelf>
@@ -183,23 +184,19 @@ class Striker {
   }
 
   void strike(const Subtrahend& other) {
-    const std::span<const Word> all = entries_.hashes();
-    const std::span<const Word> theirs = other.entries.hashes();
-    const std::span<const Word> near = entries_.within({theirs.front(), theirs.back()}).hashes();
-    const size_t from = near.data() - all.data();
-    if (!other.sieve.empty())
-      return confirm(sift(from, from + near.size(), Sieve(other.sieve)), other.entries);
-    Finder finder(theirs, near.size());
-    for (size_t i = from; i < from + near.size(); ++i) strike_if_at(i, other.entries, finder.find(all[i]));
+    if (Packed::is_packed(other.block)) {
+      const Packed packed(other.block);
+      return confirm(suspects(packed.extent(), other.sieve), packed);
+    }
+    const Entries theirs(other.block);
+    if (theirs.empty()) return;
+    const auto near = suspects({theirs.hashes().front(), theirs.hashes().back()}, other.sieve);
+    Finder finder(theirs.hashes(), near.size());
+    for (const uint32_t i : near) strike_if_at(i, theirs, finder.find(entries_.hashes()[i]));
   }
   [[nodiscard]] std::span<const uint8_t> are_struck() const { return are_struck_; }
 
  private:
-  struct Suspect {
-    uint32_t index;
-    uint32_t start;
-  };
-
   [[gnu::always_inline]] void strike_if_at(size_t i, const Entries& other, size_t at) {
     const bool are_words = static_cast<uint32_t>(entries_.shape() | other.shape()) == 0;
     const Word hash = entries_.hashes()[i];
@@ -207,27 +204,38 @@ class Striker {
         (are_words ? other.hashes()[at] == hash : has_key(other, at, hash, entries_[i].tail)) ? 1 : 0;
   }
 
-  [[nodiscard]] std::span<const Suspect> sift(size_t from, size_t to, const Sieve sieve) const {
+  // The indices of those that a block with this extent and sieve may have.
+  [[nodiscard]] std::span<const uint32_t> suspects(Stretch extent, std::span<const Word> sieve_words) const {
     const Word* const hashes = entries_.hashes().data();
-    const std::span<Suspect> suspects = scratch<Suspect, Shelf::kSpare>(to - from);
+    const std::span<const Word> near = entries_.within(extent).hashes();
+    const auto from = static_cast<uint32_t>(near.data() - hashes);
+    const auto to = static_cast<uint32_t>(from + near.size());
+    const std::span<uint32_t> found = scratch<uint32_t, Shelf::kSpare>(near.size());
     size_t count = 0;
-    for (size_t i = from; i < to; ++i) {
-      const Word bucket = sieve.bucket_of(hashes[i]);
-      suspects[count] = {static_cast<uint32_t>(i), static_cast<uint32_t>(Sieve::start_of(bucket))};
-      count += Sieve::may_have(bucket, hashes[i]) ? 1 : 0;
+    if (sieve_words.empty()) {
+      for (uint32_t i = from; i < to; ++i) {
+        found[count] = i;
+        count += 1 - are_struck_[i];
+      }
+    } else {
+      const Sieve sieve(sieve_words);
+      for (uint32_t i = from; i < to; ++i) {
+        found[count] = i;
+        count += sieve.may_have(hashes[i]) ? 1 : 0;
+      }
     }
-    return suspects.first(count);
+    return found.first(count);
   }
 
-  void confirm(std::span<const Suspect> suspects, const Entries other) {
+  void confirm(std::span<const uint32_t> near, const Packed other) {
     constexpr size_t kAhead = 16;
-    const std::span<const Word> theirs = other.hashes();
     const Word* const hashes = entries_.hashes().data();
-    for (size_t n = 0; n < suspects.size() + kAhead; ++n) {
-      if (n < suspects.size()) prefetch_stride(&theirs[suspects[n].start]);
-      if (n < kAhead) continue;
-      const auto [i, start] = suspects[n - kAhead];
-      strike_if_at(i, other, stride(theirs, start, hashes[i]));
+    uint8_t* const are_struck = are_struck_.data();
+    const bool are_words = static_cast<uint32_t>(entries_.shape()) == 0;
+    for (size_t n = 0; n < near.size(); ++n) {
+      if (n + kAhead < near.size()) other.prefetch(hashes[near[n + kAhead]]);
+      const uint32_t i = near[n];
+      if (are_words || entries_[i].tail.key_size == 0) are_struck[i] |= other.contains(hashes[i]) ? 1 : 0;
     }
   }
 
@@ -236,10 +244,9 @@ class Striker {
 };
 
 Entries deal_hashes(std::span<const Word> hashes, int depth) {
-  const std::span<Word> block = scratch<Word, Shelf::kItems>(block_words(hashes.size(), Bare::kShape, 0));
-  std::ranges::copy(std::initializer_list<Word>{hashes.size(), Bare::kShape, 0}, block.begin());
-  deal_items(hashes, &block[kHeadWords], depth, std::identity());
-  return Entries(block);
+  const std::span<Word> dealt = scratch<Word, Shelf::kDealt>(hashes.size());
+  deal_items(hashes, dealt.data(), depth, std::identity());
+  return Entries::without_tails(dealt);
 }
 
 }  // namespace
@@ -267,7 +274,7 @@ void make_sieve(const Entries& entries, Allocate allocate) {
 void subtract(const Entries& entries, size_t count, Subtrahends others, Allocate allocate) {
   Striker striker(entries);
   for (size_t i = 0; i < count; ++i)
-    if (const Subtrahend other = others(i); !other.entries.empty()) striker.strike(other);
+    if (const Subtrahend other = others(i); !other.block.empty()) striker.strike(other);
   with_item(entries.shape(), [&]<typename Item>(Item) {
     const std::span<Item> items = read_items<Item>({&entries, 1});
     size_t kept = 0;
@@ -287,7 +294,7 @@ Entries deal(Draft draft, int depth) {
     const std::span<Item> dealt = scratch<Item, Shelf::kSpare>(items.size());
     deal_items(items, dealt.data(), depth, [](const Item& item) { return item.hash; });
     write_block<Item>(dealt,
-                      [&](size_t words) { return (block = scratch<Word, Shelf::kItems>(words)).data(); });
+                      [&](size_t words) { return (block = scratch<Word, Shelf::kDealt>(words)).data(); });
   });
   return Entries(block);
 }

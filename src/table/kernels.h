@@ -26,9 +26,6 @@ struct Draft {
 // Entries with one key stay in their order, or else only one of them is kept.
 enum class Repeats : uint8_t { kKeep, kDrop };
 
-// Gives room for the block that is a kernel's result. Its layout depends on its entries alone.
-using Allocate = absl::FunctionRef<Word*(size_t words)>;
-
 void sort(Draft draft, Repeats repeats, Allocate allocate);
 // Sorts the entries of all the pieces together.
 void unite(std::span<const Entries> pieces, Repeats repeats, Allocate allocate);
@@ -38,7 +35,7 @@ void merge(std::span<const Entries, 2> pieces, Allocate allocate);
 // See table/sieve.h. It may have no words.
 void make_sieve(const Entries& entries, Allocate allocate);
 struct Subtrahend {
-  Entries entries;
+  std::span<const Word> block;  // Packed or not, or else empty.
   std::span<const Word> sieve;
 };
 // Gives the one with an index. It need last only until the next call.
@@ -47,8 +44,7 @@ using Subtrahends = absl::FunctionRef<Subtrahend(size_t index)>;
 // and at most by the logarithm with the others.
 void subtract(const Entries& entries, size_t count, Subtrahends others, Allocate allocate);
 
-// Groups them by the first `depth` bits of their hashes. The result lasts until this thread calls a kernel
-// again.
+// Groups them by the first `depth` bits of their hashes. The result lasts until this thread deals again.
 Entries deal(Draft draft, int depth);
 
 }  // namespace lazuli::table

@@ -8,7 +8,6 @@ namespace lazuli::table {
 namespace {
 
 constexpr size_t kClosedRemembered = 64;
-constexpr size_t kMostSheetBytes = size_t{120} << 10;
 // For the sheets of one tray that are still being filled.
 constexpr size_t kLimitPerOpenSheets = 4;
 
@@ -23,12 +22,19 @@ Mailbox::Tray::Tray(Stretch stretch, int depth)
 void Mailbox::add(const Piece& piece) {
   std::shared_ptr<Tray> tray = admit(piece);
   if (!tray) return;
-  const size_t sheet_bytes =
-      std::min(kMostSheetBytes, stock_.limit_bytes / kLimitPerOpenSheets / tray->bins.size());
+  const size_t open_bytes = stock_.limit_bytes / kLimitPerOpenSheets / tray->bins.size();
+  const size_t run_hashes =
+      std::clamp(open_bytes / sizeof(Word), max_block_weight() / 64 + 1, max_block_weight());
   Entries rest = piece.entries;
   for (size_t bin = 0; bin < tray->bins.size() && !rest.empty(); ++bin) {
     const Entries part = rest.take_up_to(tray->zone_of(bin).stretch().last);
-    if (!part.empty()) tray->bins[bin].add(piece.origin.rank(), part, stock_, sheet_bytes);
+    if (part.empty()) continue;
+    if (piece.is_of_set) {
+      // Bins fill alike, and should not all be packed at once.
+      tray->bins[bin].add_loose(part.hashes(), stock_, run_hashes - run_hashes / 256 * (bin % 32));
+    } else {
+      tray->bins[bin].add(piece.origin.rank(), part, stock_, open_bytes);
+    }
   }
   ++std::exchange(tray, nullptr)->filed;
   drop_excess();
@@ -61,7 +67,7 @@ void Mailbox::release(uint64_t exchange, absl::FunctionRef<void(const Piece&)> p
   while (!held.empty()) {
     const std::shared_ptr<const Letter> letter = held.back().read();
     held.pop_back();
-    if (letter) post(pieces_of(*letter).front());
+    if (letter) read_pieces(*letter, post);
   }
 }
 
@@ -83,14 +89,13 @@ std::shared_ptr<Mailbox::Tray> Mailbox::admit(const Piece& piece) {
   return tray->ranks.insert(piece.origin.rank()).second ? tray : nullptr;
 }
 
-void Mailbox::add_whole(uint64_t exchange, std::string_view letter) {
-  std::vector<Piece> pieces = pieces_of(letter);
-  for (Piece& piece : pieces) {
-    piece.origin.exchange = exchange;
-    add(piece);
-  }
-  const std::scoped_lock lock(mutex_);
-  if (const auto box = boxes_.find(exchange); box != boxes_.end()) box->second.whole_blocks = pieces.size();
+void Mailbox::add_spare(uint64_t exchange, Zone zone, std::string_view spare) {
+  const Runs runs = runs_of(spare);
+  std::shared_ptr<Tray> tray = admit({{exchange, static_cast<uint32_t>(zone.number)}, zone.stretch()});
+  if (!tray) return;
+  for (const Run run : runs) tray->bins.front().add_run(run, stock_);
+  ++std::exchange(tray, nullptr)->filed;
+  drop_excess();
 }
 
 std::shared_ptr<Mailbox::Tray> Mailbox::fullest_tray(const Claim& claim) {
@@ -107,9 +112,8 @@ std::pair<std::shared_ptr<Bin>, int> Mailbox::complete_bin(const Claim& claim) {
   const std::scoped_lock lock(mutex_);
   const std::shared_ptr<Tray> tray = fullest_tray(claim);
   if (!tray) return {};
-  const size_t blocks = claim.blocks != 0 ? claim.blocks : boxes_.at(claim.exchange).whole_blocks;
   const int levels = claim.zone.depth() - tray->first.depth();
-  if (blocks == 0 || tray->filed != blocks || levels < 0) return {};
+  if (tray->filed != claim.blocks || levels < 0) return {};
   return {{tray, &tray->bins.at((claim.zone.number >> levels) - tray->first.number)}, levels};
 }
 

@@ -29,7 +29,7 @@ namespace lazuli::table {
 struct Claim {
   uint64_t exchange = 0;
   Zone zone;
-  size_t blocks = 0;  // Or 0 if they come by add_whole().
+  size_t blocks = 0;  // A spare counts as one.
 };
 
 class Mailbox {
@@ -44,8 +44,8 @@ class Mailbox {
   [[nodiscard]] std::optional<int> held_depth(uint64_t exchange);
   // Hands on the blocks that it holds. No call returns while another is still doing so.
   void release(uint64_t exchange, absl::FunctionRef<void(const Piece&)> post);
-  // All that an exchange will have, whichever its pieces name. Throws Error if it is malformed.
-  void add_whole(uint64_t exchange, std::string_view letter);
+  // All that an exchange will have. Throws Error if it is malformed.
+  void add_spare(uint64_t exchange, Zone zone, std::string_view spare);
   // Null unless all are here. They may have entries beyond the claim.
   std::shared_ptr<const Bin::Contents> find(const Claim& claim);
   // The claim's pieces will not be needed again.
@@ -77,7 +77,6 @@ class Mailbox {
     std::map<Stretch, std::shared_ptr<Tray>> trays;
     std::vector<Sheet> held;  // A letter each.
     int held_depth = 0;
-    size_t whole_blocks = 0;  // After add_whole().
     size_t added_bytes = 0;
     uint64_t last_use = 0;
   };

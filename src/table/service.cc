@@ -16,6 +16,8 @@ namespace {
 constexpr size_t kDraftHeadWords = 2;
 // In place of a Layout: the entries are a block already.
 constexpr Word kSealed = 3;
+// Beside a Repeats.
+constexpr Word kForSpare = 2;
 // An exchange's number is never 0, and has these bits free.
 constexpr Word kRoleMask = 3;
 static_assert(kRoleMask <= UINT64_MAX >> UniqueNumbers::kBits);
@@ -67,8 +69,10 @@ uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
       return subtract_blocks(heap_, Value{a}, peek_).bits;
     case Primitive::BlockSieve:
       return make_block(heap_, Life::kLasting,
-                        [&](Allocate room) { make_sieve(Entries(words_of(Value{a})), room); })
+                        [&](Allocate room) { make_sieve(unpacked(words_of(Value{a})), room); })
           .bits;
+    case Primitive::BlockPack:
+      return (b != 0 ? pack_block(heap_, Value{a}) : unpack_block(heap_, Value{a})).bits;
     case Primitive::MailMisses:
       return misses_;
     case Primitive::BlockLimit:
@@ -151,10 +155,14 @@ Value Service::post(Value entries, Value label) {
   const std::span<const Word> words = words_of(label);
   const Zone zone{words[1]};
   const Origin origin{words[0], static_cast<uint32_t>(zone.number), static_cast<uint32_t>(words[2])};
-  const Entries grouped =
-      words[3] == kSealed ? Entries(words_of(entries)) : deal(draft_of(entries, words[3]), zone.depth());
-  if (courier_ != nullptr) return courier_->post(origin, grouped, words[4] != 0);
-  mailbox_.add({origin, {}, grouped});
+  // Only a search posts bare hashes as they come.
+  const bool is_of_set = words[3] == static_cast<Word>(Layout::kHashes);
+  const Entries grouped = words[3] == kSealed
+                              ? unpacked(words_of(entries))
+                              : deal(draft_of(entries, words[3]), is_of_set ? set_depth(zone) : zone.depth());
+  const Piece whole{origin, {}, grouped, is_of_set};
+  if (courier_ != nullptr) return courier_->post(whole, words[4] != 0);
+  mailbox_.add(whole);
   return {};
 }
 
@@ -162,20 +170,18 @@ Value Service::post(Value entries, Value label) {
 Value Service::keep(Value blocks, Value label) {
   const Claim claim = claim_of(words_of(label));
   if (courier_ == nullptr || !courier_->wants_spare(claim.exchange, claim.zone)) return {};
-  std::optional<Views> views = views_of(blocks);
-  if (!views) return {};
-  if (views->empty()) views->emplace_back();
-  std::vector<Piece> pieces;
-  for (uint32_t number = 0; const Entries& view : *views)
-    pieces.push_back({{0, static_cast<uint32_t>(claim.zone.number), number++}, claim.zone.stretch(), view});
-  return courier_->keep(claim.exchange, claim.zone, pieces);
+  const std::optional<Runs> runs = runs_of(blocks);
+  return runs ? courier_->keep(claim.exchange, claim.zone, *runs) : Value{};
 }
 
-// The label is a claim, the first piece to take, and what to do with repeats. Gives a block, and the first
-// piece that it has not taken: 0 if none is left, and -1 if they are not here.
+// The label is a claim, the first piece to take, what to do with repeats, and whether it is for a spare.
+// Gives a block, and the first piece that it has not taken: 0 if none is left, or else one of the constants.
 Value Service::collect(Value label) {
   const std::span<const Word> words = words_of(label);
   const Claim claim = claim_of(words);
+  constexpr int64_t kMissing = -1;
+  constexpr int64_t kDivide = -2;
+  constexpr int64_t kWhole = -3;  // It is all of the zone, in order.
   const auto answer = [&](int64_t next, Value block) {
     return make_constructor(heap_, Header::make(Kind::Constructor, 0, 2), {Value::small_word(next), block});
   };
@@ -183,12 +189,18 @@ Value Service::collect(Value label) {
   if (!mail) {
     spdlog::debug("exchange {:x}: zone {} has {} of its {} pieces", claim.exchange, words[1],
                   mailbox_.count(claim).value_or(0), claim.blocks);
-    misses_ += claim.blocks == 0 ? 0 : 1;
-    return answer(-1, refuse(heap_, Refusal::kNotHere));
+    misses_ += (words[4] & kForSpare) != 0 ? 0 : 1;
+    return answer(kMissing, refuse(heap_, Refusal::kNotHere));
+  }
+  if (!mail->runs.empty()) {
+    const Overlap overlap(mail->runs, claim.zone);
+    if (!overlap.is_too_heavy()) mailbox_.finish(claim);
+    return answer(overlap.is_too_heavy() ? kDivide : kWhole,
+                  unite_overlap(heap_, overlap, repeats_of(words[4])));
   }
   const std::vector<Entries>& all = mail->pieces;
   const Stretch stretch = claim.zone.stretch();
-  Views pieces;
+  std::vector<Entries> pieces;
   size_t next = words[3];
   for (size_t weight = 0; next < all.size(); ++next) {
     const Entries piece = all[next].within(stretch);

@@ -31,7 +31,7 @@ class Service {
 
   static constexpr bool serves(Primitive primitive) {
     return (primitive >= Primitive::BlockSort && primitive <= Primitive::MailCollect) ||
-           (primitive >= Primitive::BlockSieve && primitive <= Primitive::MailMisses);
+           (primitive >= Primitive::BlockSieve && primitive <= Primitive::ShardReroute);
   }
   uint64_t call(Primitive primitive, uint64_t a, uint64_t b);
 

@@ -1,8 +1,7 @@
-// An index of one block's hashes, of a sixth of their size. Most hashes that the block lacks are refused
-// without touching it, and the others are found at one place.
+// A Bloom filter of one block's hashes, of a byte for each. It refuses 24 in 25 of the hashes that the block
+// lacks, and reads one word to do so.
 //
-// Two words give a scale, which spreads the block's range evenly over buckets. Each bucket is a word: where
-// its hashes start, in the low bits, and a Bloom filter of them in the rest.
+// Two words give a scale, which spreads the block's range evenly over the other words.
 #pragma once
 
 #include <array>
@@ -18,9 +17,7 @@ class Sieve {
  public:
   // Or 0, for a block that should have none.
   static size_t words_for(size_t hashes) {
-    return hashes < max_block_weight() / 1024 + 2 || hashes > kStartMask + 1
-               ? 0
-               : kScaleWords + 1 + hashes / kHashesPerBucket;
+    return hashes < max_block_weight() / 1024 + 2 ? 0 : kScaleWords + 1 + hashes / kHashesPerWord;
   }
   static void write(std::span<const Word> hashes, std::span<Word> words) {
     const Wide range = Wide{hashes.back() - hashes.front()} + 1;
@@ -28,32 +25,27 @@ class Sieve {
     words[0] = hashes.front();
     words[1] = static_cast<Word>(std::min<Wide>((Wide{words.size() - kScaleWords} << 64) / range, ~Word{0}));
     const Sieve sieve(words);
-    // Backwards, so that a bucket's first hash is the last to write it.
     size_t last = 0;
     Word marks = 0;
-    for (size_t i = hashes.size(); i-- > 0;) {
-      const size_t bucket = sieve.index_of(hashes[i]);
-      marks = (marks & -Word{bucket == last}) | marks_of(hashes[i]);
-      words[kScaleWords + bucket] = marks | i;
-      last = bucket;
+    for (const Word hash : hashes) {
+      const size_t index = sieve.index_of(hash);
+      marks = (marks & -Word{index == last}) | marks_of(hash);
+      words[kScaleWords + index] = marks;
+      last = index;
     }
   }
 
   explicit Sieve(std::span<const Word> words)
-      : first_(words[0]), scale_(words[1]), buckets_(&words[kScaleWords]) {}
+      : first_(words[0]), scale_(words[1]), words_(&words[kScaleWords]) {}
 
   // For a hash within the block's range.
-  [[nodiscard]] const Word& bucket_of(Word hash) const { return buckets_[index_of(hash)]; }
-  static bool may_have(Word bucket, Word hash) { return (~bucket & marks_of(hash)) == 0; }
-  static size_t start_of(Word bucket) { return bucket & kStartMask; }
+  [[nodiscard]] bool may_have(Word hash) const { return (~words_[index_of(hash)] & marks_of(hash)) == 0; }
 
  private:
   using Wide = unsigned __int128;
 
   static constexpr size_t kScaleWords = 2;
-  static constexpr size_t kHashesPerBucket = 6;
-  static constexpr int kStartBits = 16;
-  static constexpr Word kStartMask = (Word{1} << kStartBits) - 1;
+  static constexpr size_t kHashesPerWord = 8;
   static constexpr int kMarksPerHash = 4;
   static constexpr auto kMarks = [] {
     std::array<Word, 1024> all{};
@@ -61,7 +53,7 @@ class Sieve {
     for (Word& marks : all) {
       while (std::popcount(marks) < kMarksPerHash) {
         random = random * 6364136223846793005 + 1;
-        marks |= (Word{1} << (random >> 58)) & ~kStartMask;
+        marks |= Word{1} << (random >> 58);
       }
     }
     return all;
@@ -74,7 +66,7 @@ class Sieve {
 
   Word first_;
   Word scale_;
-  const Word* buckets_;
+  const Word* words_;
 };
 
 }  // namespace lazuli::table

@@ -24,12 +24,12 @@ main = print [(size level, reduce (+) 0 const level `mod` 1000) | level <- level
 """
 SLOW_ANSWER = str([(40000, sum(range(k * 40000, (k + 1) * 40000)) % 1000) for k in range(61)]).replace(" ", "") + "\n"
 
-# The first level posts 320 MB.
+# The first level posts 320 MB. A node would drop the repeats of plain words as they came.
 MUCH_MAIL = """\
 import Control.Parallel.Table
-next :: Int -> [Int]
-next s = [s + 100000 + i `mod` 2 | s < 100000, i <- [1 .. 400]]
-main = print [(size level, reduce (+) 0 const level) | level <- levels next [0 .. 99999]]
+next :: Maybe Int -> [Maybe Int]
+next (Just s) = [Just (s + 100000 + i `mod` 2) | s < 100000, i <- [1 .. 400]]
+main = print [(size level, reduce (+) 0 (const . sum) level) | level <- levels next (map Just [0 .. 99999])]
 """
 MUCH_MAIL_ANSWER = f"[(100000,{sum(range(100000))}),(100001,{sum(range(100000, 200001))})]\n"
 

@@ -172,8 +172,7 @@ size (Table _ trie _) = count trie
 place :: Key k => k -> Table k v -> Maybe (Block, Int)
 place k (Table _ trie _) = do
   let !key = single k
-  block <- blockFor (hashAt key 0) trie
-  (,) block <$> indexOf key block
+  blockFor (hashAt key 0) trie >>= entryFor key
 
 lookup :: (Key k, Key v) => k -> Table k v -> Maybe v
 lookup k table = place k table >>= \(block, i) -> Just $! valueAt block i

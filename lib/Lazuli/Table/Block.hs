@@ -7,9 +7,9 @@
 -- src/table/kernels.h. The rules of Lazuli.Flat hold for it.
 module Lazuli.Table.Block
   ( Block, Sieve, Span (..), Zone, Repeats (..), Layout, entriesIn, rootZone, zoneOf, depthOf
-  , maxWeight, countOf, weightOf, repeatsIn, hashAt, keyAt, valueAt, restOfKey, isSameKey, spanIn, indexOf
+  , maxWeight, countOf, weightOf, repeatsIn, hashAt, keyAt, valueAt, restOfKey, isSameKey, spanIn, entryFor
   , layoutOf, begin, isFull, restart, putKey, copyKey, putValue, copyValue
-  , sortDraft, single, uniteBlocks, uniteOrTrim, sieveOf, subtractBlocks, combineRepeats, halve, itemsOf, entered
+  , packed, unpacked, sortDraft, single, uniteBlocks, uniteOrTrim, sieveOf, subtractBlocks, combineRepeats, halve, itemsOf, entered
   ) where
 
 import Control.Parallel (pseq)
@@ -23,8 +23,10 @@ foreign import prim "BlockSort" blockSort :: Bytes -> Int -> Bytes
 foreign import prim "BlockUnite" blockUnite :: Items Bytes -> Int -> Bytes
 foreign import prim "BlockSubtract" blockSubtract :: Items Bytes -> Bytes
 foreign import prim "BlockSieve" blockSieve :: Bytes -> Bytes
+foreign import prim "BlockPack" blockPack :: Bytes -> Int -> Bytes
 foreign import prim "BlockLimit" blockLimit :: Int -> Int
 
+-- | It may be packed, unless it is in a 'Span' or comes from 'unpacked'. Only the kernels can read a packed one's entries.
 type Block = Bytes
 
 -- | See src/table/sieve.h.
@@ -63,7 +65,18 @@ countOf block = index64 block 0
 
 -- | The words of its hashes and tails.
 weightOf :: Block -> Int
-weightOf block = shiftRight (bytesLength block) 3 - 4 - if index64 block 1 < 0 then countOf block + 1 else 0
+weightOf block
+  | isPacked block = countOf block
+  | otherwise = shiftRight (bytesLength block) 3 - 4 - if index64 block 1 < 0 then countOf block + 1 else 0
+
+-- | See src/table/packed.h.
+isPacked :: Block -> Bool
+isPacked block = index64 block 1 == -2
+
+-- | The first leaves a block as it is, unless it has many different hashes and no tails.
+packed, unpacked :: Block -> Block
+packed block = blockPack block 1
+unpacked block = if isPacked block then blockPack block 0 else block
 
 -- | How many entries have the hash of the one before.
 repeatsIn :: Block -> Int
@@ -135,18 +148,21 @@ search !block !hash = go 0 (countOf block)
         middle = shiftRight (low + high) 1
 
 spanIn :: Zone -> Block -> Span
-spanIn zone block = Span block (search block (firstOf zone)) (if end == 0 then countOf block else search block end)
+spanIn zone stored = Span block (search block (firstOf zone)) (if end == 0 then countOf block else search block end)
   where
+    !block = unpacked stored
     firstOf z = shiftLeft (2 * z) (63 - depthOf zone)
     end = firstOf (zone + 1)
 
--- | Where the second block has the key of the first, which has one entry.
-indexOf :: Block -> Block -> Maybe Int
-indexOf key block = go (search block (hashAt key 0))
+-- | The second block's entry for the key of the first, which has one entry and no value.
+entryFor :: Block -> Block -> Maybe (Block, Int)
+entryFor key block
+  | isPacked block = if countOf (subtractBlocks key [(block, Nothing)]) == 0 then Just (key, 0) else Nothing
+  | otherwise = go (search block (hashAt key 0))
   where
     go !i
       | i == countOf block || hashAt block i /= hashAt key 0 = Nothing
-      | haveSameRest key 0 block i = Just i
+      | haveSameRest key 0 block i = Just (block, i)
       | otherwise = go (i + 1)
 
 -- | The number of a table::Layout.
@@ -318,7 +334,7 @@ uniteOrTrim repeats zone blocks
       | otherwise = go (weight + weightOf own) (min least (min a z)) (max most (max a z)) (own : done) rest
       where
         !own = fromMaybe block (uniteBlocks Keep zone [block])
-        (a, z) = (hashAt own 0, hashAt own (countOf own - 1))
+        (a, z) = let !plain = unpacked own in (hashAt plain 0, hashAt plain (countOf own - 1))
     go weight least most done []
       | weight > maxWeight zone && least /= most && depthOf zone < 48 = Left (reverse done)
       | otherwise = maybe (Left (reverse done)) Right (uniteBlocks repeats zone (reverse done))

@@ -204,8 +204,10 @@ leaseFor (Ticket exchange) inbox = inbox `pseq` if exchange == 0 then NoLease el
 spared :: Ticket -> Zone -> Trie -> Trie
 {-# NOINLINE spared #-}
 spared (Ticket 0) _ trie = trie
-spared (Ticket exchange) zone trie = case spareKeep (entered (blocks trie [])) (label exchange zone 0 0 0) of
-  Box room -> room `pseq` trie
+spared (Ticket exchange) zone trie = case spareKeep (entered (blocks lasting [])) (label exchange zone 0 0 0) of
+  Box room -> room `pseq` lasting
+  where
+    !lasting = compact trie
 
 -- | How many blocks a source has posted, and its outbox, which has the same entries. What is posted is not kept:
 -- such an outbox makes it again if it is opened.
@@ -295,22 +297,26 @@ receive tidy ticket (Inbox exchange posted outboxes) zone finish
   | otherwise = spared ticket zone (finish (pull tidy outboxes zone))
   where
     mail = case mailAwait (label exchange zone posted 0 0) of
-      Box arrival -> arrival `pseq` collect tidy exchange posted zone
+      Box arrival -> arrival `pseq` collect tidy False exchange posted zone
     spare =
       let !reply = exchangeOpen zone
-          found = case spareRecall (label reply zone 0 exchange 0) of
-            Box arrival -> arrival `pseq` collect tidy reply 0 zone
+          found = case spareRecall (label reply zone 1 exchange 0) of
+            Box arrival -> arrival `pseq` collect KeepAll True reply 1 zone
        in found `pseq` exchangeClose reply found `pseq` found
 
-collect :: Tidy -> Int -> Int -> Zone -> Maybe Trie
+-- | The flag is for a spare. See table::Service::collect.
+collect :: Tidy -> Bool -> Int -> Int -> Zone -> Maybe Trie
 {-# NOINLINE collect #-}
-collect tidy exchange posted zone = go 0 emptyPile
+collect tidy isSpare exchange posted zone = go 0 emptyPile
   where
     meanwhile = case tidy of
       KeepOne -> KeepOne
       _ -> KeepAll
-    go !from !taken = case mailCollect (label exchange zone posted from (fromEnum (repeatsOf tidy))) of
+    half = collect tidy isSpare exchange posted
+    go !from !taken = case mailCollect (label exchange zone posted from (2 * fromEnum isSpare + fromEnum (repeatsOf tidy))) of
       (-1, _) -> Nothing
+      (-2, _) -> half (2 * zone) >>= \a -> half (2 * zone + 1) >>= \b -> Just $! fork zone a b
+      (-3, block) -> Just $! leaf block
       (0, block) -> Just $! settle tidy zone (pile meanwhile zone taken block)
       (next, block) -> go next (pile meanwhile zone taken block)
 

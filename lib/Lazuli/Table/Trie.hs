@@ -6,7 +6,7 @@
 -- of it is empty and the other a block. So a shard that is made again is the same, however its entries came.
 module Lazuli.Table.Trie
   ( Trie (..), Far, View (..), Tidy (..), Pile
-  , far, near, count, leaf, branch, stow, isSpread, narrow, open, lower, upper, spans, blocks, blockFor
+  , far, near, count, leaf, fork, branch, compact, stow, isSpread, narrow, open, lower, upper, spans, blocks, blockFor
   , repeatsOf, unite, sieved, without, emptyPile, pile, pileDraft, settle, triesOf, isThinned, pour
   ) where
 
@@ -57,8 +57,14 @@ branch a b = Fork (count a + count b) a b
 -- | For a result: unless it is tiny, it will stay where it was made.
 stow :: Trie -> Trie
 stow Empty = Empty
-stow trie@(Leaf _ block _) | 1024 * weightOf block <= 2048 + maxWeight (countOf block) = trie
-stow !trie = Away (count trie) (far trie)
+stow trie@(Leaf _ block _) | 1024 * weightOf block <= 2048 + maxWeight (countOf block) = compact trie
+stow trie = let !lasting = compact trie in Away (count lasting) (far lasting)
+
+-- | Kernels pack some of their results, and this the rest.
+compact :: Trie -> Trie
+compact (Fork n a b) = Fork n (compact a) (compact b)
+compact (Leaf n block sieve) = Leaf n (packed block) sieve
+compact trie = trie
 
 isSpread :: Trie -> Bool
 isSpread (Away _ _) = True
@@ -135,7 +141,7 @@ unite tidy !zone tries = case filter ((> 0) . count) tries of
 tidied :: Tidy -> Zone -> Block -> Trie
 tidied (Combine f) zone block | repeatsIn block > 0 = divided zone (f block)
 tidied (Thin f) zone block | 16 * repeatsIn block > countOf block || hasHotKey block = divided zone (f block)
-tidied (Rewrite f) zone block = divided zone (f block)
+tidied (Rewrite f) zone block = divided zone (f (unpacked block))
 tidied _ _ block = leaf block
 
 -- | All the entries of a hash end in one block, which cannot spill. So no block keeps 16 of them uncombined.
@@ -150,7 +156,7 @@ divided zone block = if weightOf block <= maxWeight zone then leaf block else un
 -- | For a trie that will often be subtracted.
 sieved :: Trie -> Trie
 sieved (Fork n a b) = Fork n (sieved a) (sieved b)
-sieved (Leaf n block Nothing) = Leaf n block (sieveOf block)
+sieved (Leaf n block Nothing) = Leaf n (packed block) (sieveOf block)
 sieved trie = trie
 
 -- | The entries of a trie, which has none of other zones, whose keys are in none of the others.

@@ -90,10 +90,9 @@ Value ShardCourier::wait_for(const std::optional<table::Claim>& claim, Duration 
   return waits_.back().remote.get();
 }
 
-Value ShardCourier::post(table::Origin origin, const table::Entries& entries, bool is_last) {
-  const std::shared_ptr<OpenExchange> exchange = find(origin.exchange);
+Value ShardCourier::post(const table::Piece& whole, bool is_last) {
+  const std::shared_ptr<OpenExchange> exchange = find(whole.origin.exchange);
   table::Mailbox& mailbox = machine_.tables().mailbox();
-  const table::Piece whole{origin, {}, entries};
   machine_.tables().spares().give_way();
   if (exchange) {
     distribute(*exchange->plan, whole);
@@ -112,7 +111,7 @@ Value ShardCourier::post(table::Origin origin, const table::Entries& entries, bo
 void ShardCourier::distribute(const ShardPlan& plan, const table::Piece& whole) {
   table::Entries rest = whole.entries;
   for (const auto& [stretch, owner] : plan.shares()) {
-    const table::Piece piece{whole.origin, stretch, rest.take_up_to(stretch.last)};
+    const table::Piece piece{whole.origin, stretch, rest.take_up_to(stretch.last), whole.is_of_set};
     owner == self_ ? machine_.tables().mailbox().add(piece) : letters_.add(owner, piece);
   }
 }
@@ -142,9 +141,9 @@ bool ShardCourier::wants_spare(uint64_t exchange, table::Zone zone) {
 }
 
 // The target's answer lets the round before go. If it overtook the spare, one death could lose both.
-Value ShardCourier::keep(uint64_t exchange, table::Zone zone, std::span<const table::Piece> pieces) {
+Value ShardCourier::keep(uint64_t exchange, table::Zone zone, std::span<const table::Run> runs) {
   const std::shared_ptr<const ShardPlan> plan = find_plan(exchange);
-  const auto spare = plan ? spares_.keep(*plan, exchange, zone, pieces) : std::nullopt;
+  const auto spare = plan ? spares_.keep(*plan, exchange, zone, runs) : std::nullopt;
   return after_posting(spare);
 }
 
@@ -232,7 +231,8 @@ void ShardCourier::on_message(const net::Peer& from, std::string_view bytes, Tim
     case ShardMessage::kLetter:
       letters_.open(from, in);
       machine_.tables().spares().give_way();
-      for (const table::Piece& piece : table::pieces_of(in.rest())) machine_.tables().mailbox().add(piece);
+      table::read_pieces(in.rest(),
+                         [&](const table::Piece& piece) { machine_.tables().mailbox().add(piece); });
       break;
     case ShardMessage::kTaken:
       return letters_.on_taken(from, in.varint());
@@ -375,7 +375,7 @@ bool ShardCourier::is_over(Wait& wait, Time now) {
   if (!wait.claim) return !letters_.is_backed_up();
   if (wait.deadline == kNever) wait.deadline = now + wait.patience;
   const std::optional<size_t> arrived = machine_.tables().mailbox().count(*wait.claim);
-  if (!arrived || *arrived >= std::max<size_t>(wait.claim->blocks, 1)) return true;
+  if (!arrived || *arrived >= wait.claim->blocks) return true;
   if (std::exchange(wait.arrived, *arrived) != *arrived) wait.deadline = now + wait.patience;
   return now >= wait.deadline;
 }

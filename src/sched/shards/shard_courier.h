@@ -88,10 +88,10 @@ class ShardCourier : private table::Courier {
   };
 
   Value place(Value thunks, uint64_t exchange, table::Role role) override;
-  Value post(table::Origin origin, const table::Entries& entries, bool is_last) override;
+  Value post(const table::Piece& whole, bool is_last) override;
   Value await(const table::Claim& claim) override;
   bool wants_spare(uint64_t exchange, table::Zone zone) override;
-  Value keep(uint64_t exchange, table::Zone zone, std::span<const table::Piece> pieces) override;
+  Value keep(uint64_t exchange, table::Zone zone, std::span<const table::Run> runs) override;
   void add_lease(Value lease, uint64_t exchange) override;
   Value recall(uint64_t exchange, const table::Claim& claim) override;
   void close(uint64_t exchange) override;

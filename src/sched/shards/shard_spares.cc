@@ -1,5 +1,6 @@
 #include "sched/shards/shard_spares.h"
 
+#include <array>
 #include <utility>
 
 #include "graph/names/tables.h"
@@ -16,13 +17,16 @@ ShardSpares::ShardSpares(machine::Machine& machine, graph::GlobalHeap& heap, Sha
 ShardSpares::~ShardSpares() { machine_.heap().remove_roots(this); }
 
 std::optional<ShardSpares::Posted> ShardSpares::keep(const ShardPlan& plan, uint64_t exchange,
-                                                     table::Zone zone, std::span<const table::Piece> pieces) {
+                                                     table::Zone zone, std::span<const table::Run> runs) {
   const std::optional<net::Peer> partner = plan.partner_of(zone);
   if (!partner) return std::nullopt;
+  constexpr std::array<table::Word, table::block_words(0, 0, 0)> kNoEntries{};
+  const table::Run none(kNoEntries);
+  if (runs.empty()) runs = {&none, 1};
   size_t bytes = 0;
-  for (const table::Piece& piece : pieces) bytes += piece.bytes();
+  for (const table::Run run : runs) bytes += sizeof(table::Word) + run.size_bytes();
   std::string message = Letters::begin(ShardMessage::kSpare, {{exchange, zone.number}}, bytes);
-  for (const table::Piece& piece : pieces) table::add_piece(message, piece);
+  for (const table::Run run : runs) table::add_run(message, run);
   if (*partner == self_) {
     machine_.tables().spares().keep(exchange, zone, std::string_view(message).substr(message.size() - bytes));
     return std::nullopt;
@@ -94,7 +98,7 @@ void ShardSpares::step(const ShardOwners& owners) {
   has_news_ = false;
   for (const Recall& recall : std::exchange(recalls_, {})) {
     if (recall.partner == self_ || !owners.is_able(recall.partner)) {
-      deliver(recall.reply, machine_.tables().spares().find(recall.exchange, recall.zone));
+      deliver(recall.reply, recall.zone, machine_.tables().spares().find(recall.exchange, recall.zone));
       continue;
     }
     ByteWriter out = begin_message(ShardMessage::kRecall);
@@ -112,10 +116,10 @@ void ShardSpares::step(const ShardOwners& owners) {
   for (auto& [node, out] : messages) links_.send_about_shards(node, out.take(), net::Priority::kUrgent);
 }
 
-void ShardSpares::deliver(uint64_t reply, std::string_view letter) {
+void ShardSpares::deliver(uint64_t reply, table::Zone zone, std::string_view letter) {
   ++(letter.empty() ? lost_ : recalled_);
   if (letter.empty()) return machine_.tables().mailbox().close(reply);
-  machine_.tables().mailbox().add_whole(reply, letter);
+  machine_.tables().mailbox().add_spare(reply, zone, letter);
 }
 
 void ShardSpares::on_message(const net::Peer& from, ShardMessage kind, ByteReader& in) {
@@ -127,6 +131,7 @@ void ShardSpares::on_message(const net::Peer& from, ShardMessage kind, ByteReade
   if (kind != ShardMessage::kRecall && kind != ShardMessage::kKept) letters_.open(from, in);
   const uint64_t exchange = in.word();
   const table::Zone zone{in.word()};
+  if (zone.number == 0 || zone.number > UINT32_MAX) throw Error("malformed message: a spare has no shard");
   if (kind == ShardMessage::kSpare) {
     spares.keep(exchange, zone, in.rest());
     ByteWriter out = begin_message(ShardMessage::kKept);
@@ -134,7 +139,7 @@ void ShardSpares::on_message(const net::Peer& from, ShardMessage kind, ByteReade
     return links_.send_about_shards(from, out.take(), net::Priority::kUrgent);
   }
   if (kind == ShardMessage::kKept) return stop_awaiting({from, exchange, zone.number});
-  if (kind == ShardMessage::kRecalled) return deliver(exchange, in.rest());
+  if (kind == ShardMessage::kRecalled) return deliver(exchange, zone, in.rest());
   if (kind != ShardMessage::kRecall) throw Error("malformed message about shards");
   const table::Letter letter = spares.find(exchange, zone);
   letters_.add_whole(

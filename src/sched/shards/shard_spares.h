@@ -31,7 +31,7 @@ class ShardSpares : private heap::Roots {
 
   // Gives nothing unless the spare has been posted to another node.
   std::optional<Posted> keep(const ShardPlan& plan, uint64_t exchange, table::Zone zone,
-                             std::span<const table::Piece> pieces);
+                             std::span<const table::Run> runs);
   void add_lease(Value lease, uint64_t exchange, std::shared_ptr<const ShardPlan> plan);
   // Has the pieces delivered to this node's mailbox as exchange `reply`, or that closed. Returns whether
   // either may happen.
@@ -66,7 +66,7 @@ class ShardSpares : private heap::Roots {
   };
 
   void sweep(heap::Collector& collector) override;
-  void deliver(uint64_t reply, std::string_view letter);
+  void deliver(uint64_t reply, table::Zone zone, std::string_view letter);
 
   machine::Machine& machine_;
   graph::GlobalHeap& heap_;

@@ -93,14 +93,14 @@ TEST(Kernels, SubtractGoesByKeysAlone) {
       for (const Samples* other : {&dense, &unlike})
         for (const Sample& sample : *other) keys.insert(sample.key);
       std::erase_if(samples, [&](const Sample& sample) { return keys.contains(sample.key); });
-      std::array<Subtrahend, 2> others{{{views[1]}, {views[2]}}};
+      std::array<Subtrahend, 2> others{{{blocks[1]}, {blocks[2]}}};
       const auto difference = [&](Allocate room) {
         subtract(views[0], others.size(), [&](size_t i) { return others[i]; }, room);
       };
       ASSERT_EQ(block_from(difference), block_of(samples)) << seed << " " << count;
       std::array<Block, 2> sieves;
       for (size_t i = 0; i < others.size(); ++i)
-        others[i].sieve = sieves[i] = block_from([&](Allocate room) { make_sieve(others[i].entries, room); });
+        others[i].sieve = sieves[i] = block_from([&](Allocate room) { make_sieve(views[i + 1], room); });
       ASSERT_FALSE(sieves[0].empty());
       ASSERT_EQ(block_from(difference), block_of(samples)) << "with sieves " << seed << " " << count;
     }

@@ -4,6 +4,8 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <set>
+
 #include "base/error.h"
 #include "table/spares.h"
 #include "unit/table/samples.h"
@@ -24,7 +26,7 @@ Letter letter_from(Origin origin, Stretch stretch = {}) {
 }
 
 void deliver(Mailbox& mailbox, const Letter& letter) {
-  for (const Piece& piece : pieces_of(letter)) mailbox.add(piece);
+  read_pieces(letter, [&](const Piece& piece) { mailbox.add(piece); });
 }
 
 Samples posted_to(Zone zone, uint32_t blocks) {
@@ -75,12 +77,16 @@ TEST(Mailbox, FreesAShardsMailOnceAllOfItsZonesHaveFinished) {
   EXPECT_EQ(mailbox.find({7, {7}, 1}), nullptr);
 }
 
-TEST(Mailbox, GivesPiecesOfUnknownNumberOnlyIfTheyCameWhole) {
+TEST(Mailbox, GivesTheBlocksOfASpareAsTheyWere) {
   Mailbox mailbox(kAmple);
-  deliver(mailbox, letter_from({7}));
-  EXPECT_EQ(mailbox.find({7, {}, 0}), nullptr);
-  mailbox.add_whole(8, letter_from({0, 1, 0}) + letter_from({0, 1, 1}));
-  EXPECT_EQ(found_for(mailbox, {8, {}, 0}), posted_to({}, 2));
+  const std::array blocks{block_numbered(0), block_numbered(1)};
+  Letter spare;
+  for (const Block& block : blocks) add_run(spare, block);
+  EXPECT_EQ(mailbox.find({8, {}, 1}), nullptr);
+  EXPECT_THROW(mailbox.add_spare(8, {}, std::string_view(spare).substr(0, spare.size() - sizeof(Word))),
+               Error);
+  mailbox.add_spare(8, {}, spare);
+  EXPECT_TRUE(std::ranges::equal(mailbox.find({8, {}, 1})->runs, blocks, std::ranges::equal));
 }
 
 TEST(Mailbox, KeepsNothingOfAClosedExchange) {
@@ -121,7 +127,75 @@ TEST(Mailbox, RefusesADamagedLetterOrStaysInsideIt) {
     }
   }
   EXPECT_GT(refused, 100);
-  EXPECT_THROW(pieces_of(whole.substr(0, whole.size() - sizeof(Word))), Error);
+  EXPECT_THROW(read_pieces(whole.substr(0, whole.size() - sizeof(Word)), [](const Piece&) {}), Error);
+}
+
+// Each block has a third of its hashes twice, and some of the block before.
+std::vector<Word> set_numbered(uint32_t number, size_t count) {
+  std::vector<Word> hashes;
+  for (Word i = 0; i < count; ++i) hashes.push_back((number * count / 2 + i * 3 / 4) * 0x9e3779b97f4a7c15);
+  return hashes;
+}
+
+Letter set_from(Origin origin, Stretch stretch, size_t count) {
+  const Entries dealt =
+      deal({set_numbered(origin.block, count), Layout::kHashes}, set_depth({origin.source}));
+  Letter letter;
+  add_piece(letter, {origin, stretch, dealt.within(stretch), /*is_of_set=*/true});
+  return letter;
+}
+
+std::set<Word> set_found_for(Mailbox& mailbox, const Claim& claim) {
+  std::set<Word> found;
+  if (const std::shared_ptr<const Bin::Contents> mail = mailbox.find(claim))
+    for (const Run run : mail->runs)
+      std::ranges::copy(unpacked(run).within(claim.zone.stretch()).hashes(),
+                        std::inserter(found, found.end()));
+  return found;
+}
+
+TEST(Mailbox, GivesEachShardTheHashesOfASet) {
+  constexpr uint32_t kBlocks = 6;
+  for (const auto& [depth, count] : {std::pair(1, 60000), {5, 0}, {8, 3000}, {13, 20000}}) {
+    Mailbox mailbox(kAmple);
+    const Zone zone = Zone::of_shard(depth, (size_t{1} << depth) - 1);
+    std::set<Word> expected;
+    for (uint32_t number = 0; number < kBlocks; ++number) {
+      deliver(mailbox, set_from({7, static_cast<uint32_t>(zone.number), number}, Zone{3}.stretch(), count));
+      for (const Word hash : set_numbered(number, count))
+        if (hash >= zone.stretch().first) expected.insert(hash);
+    }
+    EXPECT_EQ(set_found_for(mailbox, {7, zone, kBlocks}), expected) << depth;
+  }
+}
+
+TEST(Mailbox, PacksASetAsItComes) {
+  constexpr uint32_t kBlocks = 40;
+  constexpr size_t kCount = 50000;
+  Mailbox mailbox(kAmple);
+  for (uint32_t number = 0; number < kBlocks; ++number) {
+    const Letter letter = set_from({7, 2, number}, {}, kCount);
+    EXPECT_LT(letter.size(), 7.05 * kCount);
+    deliver(mailbox, letter);
+  }
+  EXPECT_LT(mailbox.bytes(), 5 * kBlocks * kCount);
+}
+
+TEST(Mailbox, RefusesADamagedSetOrStaysInsideIt) {
+  const Letter whole = set_from({7, 300}, Zone{40}.stretch(), 3000);
+  size_t refused = 0;
+  for (size_t at = 0; at < whole.size(); ++at) {
+    for (const char damage : {'\x01', '\x80', '\xff'}) {
+      Letter letter = whole;
+      letter[at] = static_cast<char>(letter[at] ^ damage);
+      try {
+        read_pieces(letter, [](const Piece& piece) { ASSERT_LE(piece.entries.size(), 3000); });
+      } catch (const Error&) {
+        ++refused;
+      }
+    }
+  }
+  EXPECT_GT(refused, 30);
 }
 
 TEST(Spares, DropsTheOldestExchangeAtItsLimit) {

@@ -1,0 +1,137 @@
+#include "table/packed.h"
+
+#include <algorithm>
+#include <functional>
+#include <ranges>
+#include <vector>
+
+#include "base/error.h"
+
+#pragma clang attribute push(__attribute__((target("avx2,bmi,bmi2"))), apply_to = function)
+
+namespace lazuli::table {
+namespace {
+
+constexpr size_t words_for(size_t bits) { return (bits + 63) / 64 + 1; }
+
+}  // namespace
+
+// contains() reads the low bits of three hashes beyond the last.
+Packed::Parts::Parts(size_t count, Stretch extent) : count(count) {
+  const Word gap = (extent.last - extent.first) / count;
+  width = std::min(kWidestBits, static_cast<int>(std::bit_width(gap - gap / 4)));
+  buckets = ((extent.last - extent.first) >> width) + 1;
+  tallies = kFixedWords + words_for((buckets / kBucketsPerStart + 2) * 16);
+  lows = tallies + words_for(count + buckets);
+  end = lows + words_for((count + 3) * width);
+}
+
+Packed::Packed(std::span<const Word> block)
+    : extent_{block[kHeadWords], block[kHeadWords + 1]},
+      parts_(block[0], extent_),
+      starts_(block.data() + kFixedWords),
+      tallies_(block.data() + parts_.tallies),
+      lows_(block.data() + parts_.lows) {}
+
+bool Packed::suits(std::span<const Word> block) {
+  return block[1] == shape_of(0, 0) && block[kRepeatsWord] == 0 && block[0] >= max_block_weight() / 256 + 2 &&
+         block[0] <= kMaxBlockWeight;
+}
+
+void Packed::write(std::span<const Word> hashes, Allocate allocate) {
+  const Word first = hashes.front();
+  const Parts parts(hashes.size(), {first, hashes.back()});
+  Word* const block = allocate(parts.end);
+  std::ranges::copy(std::initializer_list<Word>{hashes.size(), kPacked, 0, first, hashes.back()}, block);
+  std::fill(block + kFixedWords, block + parts.lows, 0);
+  std::fill(block + parts.lows + hashes.size() * parts.width / 64, block + parts.end, 0);
+  write_low_bits(hashes, first, parts.width, block + parts.lows);
+
+  using Start [[gnu::may_alias]] = uint16_t;
+  auto* const starts = reinterpret_cast<Start*>(block + kFixedWords);
+  Word* const tallies = block + parts.tallies;
+  size_t last = 0;
+  Word ones = 0;
+  for (size_t i = 0; i < hashes.size(); ++i) {
+    const size_t bucket = (hashes[i] - first) >> parts.width;
+    const size_t bit = bucket + i;
+    ones = (ones & -Word{bit / 64 == last}) | Word{1} << bit % 64;
+    tallies[last = bit / 64] = ones;
+    starts[bucket / kBucketsPerStart + 1] = static_cast<uint16_t>(i + 1);
+  }
+  for (size_t i = 1; i <= (parts.buckets - 1) / kBucketsPerStart; ++i)
+    starts[i] = std::max<uint16_t>(starts[i], starts[i - 1]);
+}
+
+void Packed::check(std::span<const Word> block) {
+  const auto require = [](bool holds) {
+    if (!holds) throw Error("malformed data: a table's packed block does not add up");
+  };
+  require(block.size() > kFixedWords && block[0] > 0 && block[0] <= kMaxBlockWeight);
+  const Parts parts(block[0], {block[kHeadWords], block[kHeadWords + 1]});
+  require(parts.end == block.size());
+  size_t ones = 0;
+  for (const Word tallies : block.subspan(parts.tallies, parts.lows - parts.tallies))
+    ones += std::popcount(tallies);
+  require(ones == parts.count);
+  std::vector<Word> hashes(parts.count);
+  const Packed packed(block);
+  packed.unpack(packed.all(), hashes.data());
+  require(std::ranges::adjacent_find(hashes, std::greater_equal()) == hashes.end());
+  std::vector<Word> again;
+  write(hashes, [&](size_t words) { return (again = std::vector<Word>(words)).data(); });
+  require(std::ranges::equal(again, block));
+}
+
+size_t Packed::after_zeros(size_t bit, size_t zeros) const {
+  for (; zeros > 0; bit += kWidestBits) {
+    const Word found = ~bits_at(tallies_, bit) & low_mask(kWidestBits);
+    if (std::cmp_greater_equal(std::popcount(found), zeros))
+      return bit + std::countr_zero(_pdep_u64(Word{1} << (zeros - 1), found)) + 1;
+    zeros -= std::popcount(found);
+  }
+  return bit;
+}
+
+Packed::Slice Packed::from(Word hash) const {
+  if (hash <= extent_.first) return all();
+  if (hash > extent_.last) return {size(), 0, 0};
+  const Word distance = hash - extent_.first;
+  const size_t bucket = distance >> parts_.width;
+  const size_t earlier = bucket % kBucketsPerStart;
+  const size_t bit = after_zeros(start_of(bucket) + bucket - earlier, earlier);
+  size_t low = bit - bucket;
+  for (size_t high = after_zeros(bit, 1) - 1 - bucket; low < high;) {
+    const size_t middle = (low + high) / 2;
+    low_at(middle) < (distance & low_mask(parts_.width)) ? low = middle + 1 : high = middle;
+  }
+  return {low, size() - low, low + bucket};
+}
+
+Packed::Slice Packed::within(Stretch stretch) const {
+  Slice slice = from(stretch.first);
+  if (stretch.last < extent_.last) slice.size -= from(stretch.last + 1).size;
+  return slice;
+}
+
+void Packed::unpack(Slice slice, Word* out) const {
+  if (slice.size == 0) return;
+  const int width = parts_.width;
+  const Word first = extent_.first;
+  const Word* const lows = lows_;
+  const size_t end = slice.from + slice.size;
+  size_t i = slice.from;
+  size_t word = slice.bit / 64;
+  for (Word ones = tallies_[word] & ~Word{0} << slice.bit % 64;; ones = tallies_[++word]) {
+    for (const size_t stop = std::min<size_t>(end, i + std::popcount(ones)); i < stop; ++i) {
+      const Word bucket = word * 64 + _tzcnt_u64(ones) - i;
+      *out++ = first + (bucket << width) + _bzhi_u64(bits_at(lows, i * width), width);
+      ones = _blsr_u64(ones);
+    }
+    if (i == end) return;
+  }
+}
+
+}  // namespace lazuli::table
+
+#pragma clang attribute pop
