@@ -71,6 +71,10 @@ void ProgramOptions::add_to(CLI::App& parser) {
   parser.add_option("--data", data, "Attach stored data, which the program can read with readFile NAME")
       ->type_name("NAME[=VERSION]")
       ->allow_extra_args(false);
+  parser
+      .add_option("--kernel", kernels, "Attach a WebAssembly program, which Control.Kernel can run as NAME")
+      ->type_name("NAME=FILE")
+      ->allow_extra_args(false);
 }
 
 std::pair<std::string, uint64_t> parse_data_name(const std::string& text) {

@@ -101,6 +101,7 @@ std::string Block::serialise() const {
     for (const uint16_t root : site.roots) out.varint(root);
     out.varint(site.thunk ? 1 + std::ranges::find(site.roots, *site.thunk) - site.roots.begin() : 0);
   }
+  out.sized(kernel_name);
   return out.take();
 }
 
@@ -112,6 +113,7 @@ Block Block::parse(std::string_view bytes) {
   for (size_t left = in.count(); left > 0; --left) block.entries.push_back(read_entry(in, block));
   for (size_t left = in.count(); left > 0; --left) block.relocations.push_back(read_relocation(in, block));
   for (size_t left = in.count(); left > 0; --left) block.call_sites.push_back(read_call_site(in, block));
+  block.kernel_name = in.sized();
   require(in.done(), "it has bytes past its end");
   return block;
 }

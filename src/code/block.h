@@ -14,8 +14,8 @@
 
 namespace lazuli::code {
 
-// Covers this format, object.h, abi.h and the numbers of the primitives.
-inline constexpr uint32_t kBlockVersion = 8;
+// Covers this format, object.h, abi.h, kernel/abi.h and the numbers of the primitives.
+inline constexpr uint32_t kBlockVersion = 9;
 inline constexpr size_t kMaxBlockBytes = size_t{64} << 20;
 inline constexpr uint32_t kImageAlignment = 32;
 inline constexpr char kTrapInstruction = '\xcc';  // For padding.
@@ -62,6 +62,7 @@ struct Block {
   std::vector<Entry> entries;
   std::vector<Relocation> relocations;
   std::vector<CallSite> call_sites;  // Ascending, and at least four bytes apart.
+  std::string kernel_name;           // Empty unless it is a kernel, whose image kernel/abi.h describes.
 
   [[nodiscard]] std::string serialise() const;
   // Throws Error if the bytes are malformed or of another version, or if an offset is out of bounds.

@@ -31,7 +31,8 @@ struct NamedBlock {
 struct Executable {
   EntryName entry;  // A thunk without free variables. Evaluating it runs `main`.
   bool uses_input = false;
-  std::vector<NamedBlock> blocks;  // All that the entry needs, once each, after those that they use.
+  std::vector<NamedBlock>
+      blocks;  // All that the entry needs, each after those that it uses, and then kernels.
 
   [[nodiscard]] std::string serialise() const;
   // Throws Error. Hashes are left for the loader to check.

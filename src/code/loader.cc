@@ -122,6 +122,7 @@ bool Loader::map(Held& held) {
   for (const CallSite& site : block.call_sites) add_frame(address, site);
   held.address = address;
   held.size = block.image.size();
+  held.kernel_name = block.kernel_name;
   relocate(block, held);
   unpublished_ += block.image;
   by_address_[address] = &held;
@@ -234,6 +235,12 @@ const MappedEntry* Loader::find(const EntryName& name) const {
 std::pair<uint32_t, uint32_t> Loader::place_of(const Hash& block) const {
   const std::scoped_lock lock(mutex_);
   return {blocks_.at(block).address, blocks_.at(block).first_slot};
+}
+
+std::string_view Loader::kernel_name(const Hash& block) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = blocks_.find(block);
+  return found == blocks_.end() ? std::string_view{} : found->second.kernel_name;
 }
 
 std::optional<CodeLocation> Loader::locate(uint32_t address) const {

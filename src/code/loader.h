@@ -76,6 +76,8 @@ class Loader {
   [[nodiscard]] const MappedEntry* find(const EntryName& name) const;
   // The address of a block that is mapped, and its first slot.
   [[nodiscard]] std::pair<uint32_t, uint32_t> place_of(const Hash& block) const;
+  // Empty unless the block is mapped, and is a kernel.
+  [[nodiscard]] std::string_view kernel_name(const Hash& block) const;
   // Where any address of code or constant data lies.
   [[nodiscard]] std::optional<CodeLocation> locate(uint32_t address) const;
 
@@ -93,6 +95,7 @@ class Loader {
     uint32_t size = 0;
     uint32_t first_slot = 0;
     std::vector<MappedEntry> entries;
+    std::string kernel_name;
   };
 
   Loader();

@@ -37,7 +37,6 @@ class Backend {
 
  private:
   std::unique_ptr<llvm::Module> build(Batch procedures);
-  std::string write(llvm::Module& module, bool as_text);
 
   std::unique_ptr<llvm::LLVMContext> context_;
   std::unique_ptr<llvm::TargetMachine> machine_;

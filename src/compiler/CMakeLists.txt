@@ -14,7 +14,7 @@ list(APPEND modules ${CMAKE_CURRENT_BINARY_DIR}/library.inc)
 set_source_files_properties(library_text.S PROPERTIES OBJECT_DEPENDS "${modules}"
                             INCLUDE_DIRECTORIES ${CMAKE_CURRENT_BINARY_DIR})
 
-lazuli_component(compiler lazuli_desugar lazuli_codegen)
+lazuli_component(compiler lazuli_desugar lazuli_codegen lazuli_wasm)
 
 add_executable(precompile precompile_main.cc)
 target_link_libraries(precompile PRIVATE lazuli_compiler)

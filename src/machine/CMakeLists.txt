@@ -1,3 +1,3 @@
 find_library(GMP_LIBRARY gmp REQUIRED)
 find_library(UTF8PROC_LIBRARY utf8proc REQUIRED)
-lazuli_component(machine lazuli_table lazuli_memo lazuli_code ${GMP_LIBRARY} ${UTF8PROC_LIBRARY})
+lazuli_component(machine lazuli_table lazuli_memo lazuli_kernel lazuli_code ${GMP_LIBRARY} ${UTF8PROC_LIBRARY})

@@ -24,6 +24,7 @@ std::optional<Machine::Detached> Machine::detach(TaskId id, Value blackhole) {
     return std::nullopt;
   }
   inner.state = state;
+  inner.kernel_call = std::move(outer.kernel_call);
   outer.awaited = Value{};
   outer.value = blackhole;
   outer.state = Task::State::Blocked;

@@ -7,7 +7,7 @@
 namespace lazuli::machine {
 
 uint64_t held_bytes(const Machine& machine, TaskId id) {
-  return machine.task(id).held_bytes + machine.task(id).stack.bytes();
+  return machine.task(id).held_bytes + machine.task(id).own_bytes();
 }
 
 std::optional<TaskId> spare_inner_frames(Machine& machine, TaskId id, int round) {

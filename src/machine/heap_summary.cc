@@ -50,11 +50,13 @@ std::string summarise_heap(Machine& machine, uint32_t running) {
     const Header header = object.header();
     bytes_by_sort[sort_of(header).bits] += header.words() * sizeof(uint64_t);
   });
-  std::vector<std::pair<size_t, std::string>> parts{{machine.stack_bytes(), "calls that have not returned"}};
+  std::vector<std::pair<size_t, std::string>> parts{{machine.stack_bytes(), "calls that have not returned"},
+                                                    {machine.kernel_bytes(), "the memories of kernels"}};
   for (const auto& [sort, bytes] : bytes_by_sort) parts.emplace_back(bytes, describe({sort}));
   std::ranges::sort(parts, std::greater());
 
-  const size_t total_bytes = heap.statistics().live_bytes + machine.stack_bytes() + 1;
+  const size_t total_bytes =
+      heap.statistics().live_bytes + machine.stack_bytes() + machine.kernel_bytes() + 1;
   std::string text;
   for (size_t i = 0; i < std::min(parts.size(), kMostParts); ++i) {
     const size_t percent = (parts[i].first * 100 + total_bytes / 2) / total_bytes;

@@ -151,6 +151,14 @@ size_t Machine::stack_bytes() const {
   return std::max<int64_t>(0, static_cast<int64_t>(sum));
 }
 
+std::optional<Time> Machine::first_kernel_call() const {
+  std::optional<Time> first;
+  for (TaskId id = 0; kernel_bytes() > 0 && id < tasks_.size(); ++id) {
+    if (const auto& call = tasks_[id].kernel_call) first = std::min(first.value_or(kNever), call->began_at());
+  }
+  return first;
+}
+
 uint64_t Machine::runs() const {
   uint64_t sum = 0;
   for (const auto& evaluator : evaluators_) sum += evaluator->runs.get();
@@ -161,6 +169,7 @@ void Machine::empty_task(Evaluator& self, Task& task) {
   self.stack_bytes -= task.stack.bytes();
   task.stack.clear();
   task.end_operation();
+  task.kernel_call.reset();
   task.allocation = {};
   task.goals.reset();
   task.value = {};

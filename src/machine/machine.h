@@ -148,6 +148,12 @@ class Machine : private heap::Roots {
   // What a task is blocked on, inspected. The answer may be out of date at once.
   [[nodiscard]] std::optional<Value> awaited(TaskId id) const;
   [[nodiscard]] size_t stack_bytes() const;  // Of all tasks, when they last stopped.
+  // Of the calls of kernels that are under way, likewise.
+  [[nodiscard]] size_t kernel_bytes() const { return kernel_calls_.bytes(); }
+  // When the oldest of those began. The evaluators must be stopped.
+  [[nodiscard]] std::optional<Time> first_kernel_call() const;
+  // Frees a task's call, which begins again when the task next runs.
+  void drop_kernel_call(TaskId id) { tasks_[id].kernel_call.reset(); }
 
   // How many runs there have been. Any of them may have dropped a reference, without allocating.
   [[nodiscard]] uint64_t runs() const;
@@ -268,6 +274,7 @@ class Machine : private heap::Roots {
                       }};
   std::vector<std::unique_ptr<Evaluator>> evaluators_;
   PrivateThunks private_thunks_{heap_};
+  KernelCalls kernel_calls_{heap_, host_, options_.blocks, options_.board.clock};
   TaskTable tasks_;
   heap::Region constants_;
   mutable Cells cells_;

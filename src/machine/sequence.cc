@@ -72,7 +72,9 @@ std::vector<TaskId> Sequence::evict(const std::vector<TaskId>& victims, size_t l
 
 bool Sequence::make_room(size_t limit_bytes) {
   heap::Heap& heap = machine_.heap();
-  const auto fits = [&] { return heap.statistics().live_bytes + machine_.stack_bytes() <= limit_bytes; };
+  const auto fits = [&] {
+    return heap.statistics().live_bytes + machine_.stack_bytes() + machine_.kernel_bytes() <= limit_bytes;
+  };
   if (fits() || others_.empty()) return fits();
   heap.collect(true);
   forget_abandoned();

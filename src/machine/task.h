@@ -13,6 +13,7 @@
 #include "code/abi.h"
 #include "code/object.h"
 #include "machine/allocation.h"
+#include "machine/kernel_calls.h"
 #include "machine/primitives.h"
 #include "machine/side_work.h"
 #include "machine/stack.h"
@@ -63,6 +64,9 @@ struct alignas(64) Task {
     operation_deaths = lost_turns = 0;
   }
 
+  // What it holds outside the heap.
+  [[nodiscard]] size_t own_bytes() const { return stack.bytes() + (kernel_call ? kernel_call->bytes() : 0); }
+
   std::atomic<State> state = State::Free;
   std::atomic<bool> is_weak = false;
   std::atomic<bool> has_requests = false;
@@ -78,7 +82,8 @@ struct alignas(64) Task {
   // The long operation whose result a yielded task waits for.
   std::unique_ptr<SideWork> operation;
   LongOperation::Finish finish_operation = nullptr;
-  std::shared_ptr<Goals> goals;  // For a run that is given none. A snapshot drops them.
+  std::unique_ptr<PausedCall> kernel_call;  // See Note [Calls of kernels].
+  std::shared_ptr<Goals> goals;             // For a run that is given none. A snapshot drops them.
   Allocation allocation;
   // Its share of the collections that followed its runs: an estimate of the heap that it has built.
   uint64_t promoted_bytes = 0;

@@ -11,7 +11,7 @@ namespace {
 
 // With the starts of their modules' names. The first that fits counts, and all others are of `base`.
 constexpr auto kHomes = std::to_array<std::pair<std::string_view, const char*>>({
-    {"", "Control.Parallel.Memo Control.Parallel.Search Control.Parallel.Table"},
+    {"", "Control.Kernel Control.Parallel.Memo Control.Parallel.Search Control.Parallel.Table"},
     {"array", "Data.Array"},
     {"binary", "Data.Binary"},
     {"bytestring", "Data.ByteString"},

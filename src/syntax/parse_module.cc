@@ -120,7 +120,9 @@ void Parser::top_declaration(Module& module) {
   } else if (in_.peek().is("default")) {
     default_declaration(module);
   } else if (in_.accept("foreign")) {
-    if (!file_.is_library()) unsupported(position, "the foreign function interface (FFI)");
+    if (!file_.is_library())
+      unsupported(position,
+                  "the foreign function interface (FFI): attach C with --kernel, and use Control.Kernel");
     module.primitives.push_back(primitive_declaration());
   } else if (in_.accept("{-# SPECIALIZE")) {
     module.specialisations.push_back(specialisation());

@@ -101,6 +101,9 @@ void Evaluation::count(wire::Tally& tally) {
   more("loans_taken_back", graph.loans_taken_back);
   more("rounds_of_shards", scheduler_.dealer().spread_lists());
   (*stats.mutable_more())["max_task_seconds"] = seconds(scheduler_.longest_task());
+  const Time time = context_.clock.read(now_);
+  (*stats.mutable_more())["max_kernel_call_seconds"] =
+      seconds(time - machine_.first_kernel_call().value_or(time));
   (*stats.mutable_more())["repeated_seconds"] = seconds(global_heap_.repeated_work());
   more("loans_cancelled", graph.loans_cancelled);
   more("detours", graph.detours);
@@ -136,7 +139,8 @@ void Evaluation::count(wire::Tally& tally) {
   tally.mutable_progress()->set_stake_seconds(
       stake_seconds(global_heap_.innards().tables.directory, scheduler_.tasks(), context_.clock.read(now_)));
   tally.mutable_progress()->set_live_bytes(live_bytes);
-  tally.mutable_progress()->set_held_bytes(std::max(live_bytes, machine_.heap().old_bytes()));
+  tally.mutable_progress()->set_held_bytes(std::max(live_bytes, machine_.heap().old_bytes()) +
+                                           machine_.kernel_bytes());
 }
 
 }  // namespace lazuli::worker

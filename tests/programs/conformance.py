@@ -24,7 +24,8 @@ PROBES = FOLDER / "probes.tsv"
 Row = list[str]
 
 # These have no GHC library of their own, or need not end, or have preconditions that the samples would break.
-OWN_MODULES = ("Control.Parallel.Memo", "Control.Parallel.Search", "Control.Parallel.Table", "Data.MemoTrie")
+OWN_MODULES = ("Control.Kernel", "Control.Parallel.Memo", "Control.Parallel.Search", "Control.Parallel.Table",
+               "Data.MemoTrie")
 NOT_PROBED = re.compile(
     r"forever|until|m?fix|some|many|iterateUntil|unfold(r|l|Tree|Forest).*|from.*(Asc|Desc)List.*"
     r"|.*(Monotonic|Antitone)|floatToDigits|mergeWithKey|unsafe.*|trace.*"

@@ -45,7 +45,7 @@ std::vector<TaskRecord*> Tasks::victims(uint64_t least_bytes) const {
   std::vector<TaskRecord*> found = all();
   const auto bytes = [&](const TaskRecord* task) {
     if (!task->may_sleep || task->ran.load() == Duration{}) return hoard_bytes(*task);
-    return made_bytes(*task) + machine_.task(task->id).stack.bytes();
+    return made_bytes(*task) + machine_.task(task->id).own_bytes();
   };
   std::erase_if(found, [&](const TaskRecord* task) {
     return bytes(task) < least_bytes || (urgency(*task) == Urgency::kDemanded && !task->may_sleep);

@@ -56,8 +56,9 @@ void MemoryGuard::set_roster(const Roster& roster, const net::Peer& self, size_t
 }
 
 size_t MemoryGuard::held_bytes() const {
-  return machine_.stack_bytes() + scheduler_.sparks().bytes() + surge_bytes_ + global_heap_.table_bytes() +
-         machine_.tables().bytes() + machine_.memo().bytes() + machine_.bales().held_bytes();
+  return machine_.stack_bytes() + machine_.kernel_bytes() + scheduler_.sparks().bytes() + surge_bytes_ +
+         global_heap_.table_bytes() + machine_.tables().bytes() + machine_.memo().bytes() +
+         machine_.bales().held_bytes();
 }
 
 size_t MemoryGuard::used_bytes() const { return machine_.heap().statistics().live_bytes + held_bytes(); }
@@ -204,6 +205,24 @@ void MemoryGuard::park_all() {
   }
 }
 
+// A call loses only time by that. Attempts are left to eviction, since two that take turns would never end.
+void MemoryGuard::drop_kernel_calls(size_t limit_bytes) {
+  if (machine_.kernel_bytes() == 0) return;
+  Tasks& tasks = scheduler_.tasks();
+  const auto call_of = [&](const TaskRecord* task) { return machine_.task(task->id).kernel_call.get(); };
+  std::vector<TaskRecord*> callers = tasks.hoarders();
+  std::erase_if(callers, [&](const TaskRecord* task) {
+    return call_of(task) == nullptr || task->attempter != nullptr || Tasks::is_dormant(*task);
+  });
+  std::ranges::stable_sort(callers, std::greater{},
+                           [&](const TaskRecord* task) { return call_of(task)->began_at(); });
+  for (TaskRecord* task : callers) {
+    if (used_bytes() <= limit_bytes) return;
+    machine_.drop_kernel_call(task->id);
+    tasks.set_aside(*task, Aside::kParked);
+  }
+}
+
 bool MemoryGuard::spills_copies(size_t limit_bytes) const {
   return needs_copies() && spiller_.has_disk_for(limit_bytes / 2);
 }
@@ -238,6 +257,7 @@ void MemoryGuard::relieve(size_t limit_bytes, Time now) {
   if (used_bytes() > full_bytes(limit_bytes)) machine_.tables().spares().shed();
   while (used_bytes() > full_bytes(limit_bytes) && machine_.memo().shed()) {
   }
+  drop_kernel_calls(limit_bytes);
   const bool is_cramped = needs_copies() && is_overfull(limit_bytes);
   const bool spills_first = is_cramped && spills_copies(limit_bytes) && stuck_at_bytes_ == 0;
   if (before_bytes ? is_cramped : used_bytes() > full_bytes(limit_bytes) && !spills_first) shed(limit_bytes);

@@ -5,9 +5,10 @@
 //   speculation holds a quarter   the tasks that hold most are parked until they are demanded
 //   over three quarters           no spark starts, caches are shed, and so are copies unless tasks reach much
 //   over seven eighths            every speculative task is parked
-//   at the limit                  all copies are shed. If that is not enough, the heap is spilled: to the
-//   disk,
-//                                 or after a census to nodes under five eighths. No task runs meanwhile
+//   at the limit                  the youngest calls of kernels are dropped, and parked, unless they are
+//                                 demanded. All copies are shed. If that is not enough, the heap is spilled:
+//                                 to the disk, or after a census to nodes under five eighths. No task runs
+//                                 meanwhile
 //   over it still                 attempts and undemanded tasks that hold much are ended: see
 //                                 Note [Eviction]. Then Cells that only keys keep are freed: see Note
 //                                 [Cells]. If that is not enough, the run is ended
@@ -93,6 +94,7 @@ class MemoryGuard {
   [[nodiscard]] bool may_hold_waste(Time now) const;
   void park_hoarders(size_t limit_bytes);
   void park_all();
+  void drop_kernel_calls(size_t limit_bytes);
   // These four are for Note [Copies in use].
   [[nodiscard]] bool needs_copies() const { return vain_sheddings_ >= 2; }
   [[nodiscard]] bool spills_copies(size_t limit_bytes) const;

@@ -1,0 +1,1 @@
+lazuli_component(kernel lazuli_code lazuli_heap)

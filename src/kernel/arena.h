@@ -1,0 +1,37 @@
+// The addresses in which one call of a kernel runs: its memory, its Context and its native stack, as abi.h
+// lays them out. It is for one thread at a time, and a suspended call may go on on another.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "kernel/abi.h"
+
+namespace lazuli::kernel {
+
+class Arena {
+ public:
+  // This and resize() throw heap::OutOfMemory if the system refuses them.
+  Arena();
+  Arena(const Arena&) = delete;
+  Arena& operator=(const Arena&) = delete;
+  ~Arena();
+
+  [[nodiscard]] char* memory() const { return memory_; }
+  [[nodiscard]] Context& context() const { return reinterpret_cast<Context*>(memory_)[-1]; }
+  [[nodiscard]] size_t stack_bytes() const;
+
+  // Any access from there on is a trap. It may shrink only while all is zero.
+  void resize(uint64_t bytes);
+  // Has the next resume() begin at that code.
+  void start(uintptr_t entry);
+  // Runs the kernel until it makes a request. A bad access is one for a trap.
+  void resume();
+  // Makes the memory zero again, and gives all but a little back to the system.
+  void clear();
+
+ private:
+  char* memory_ = nullptr;
+};
+
+}  // namespace lazuli::kernel
