@@ -6,7 +6,6 @@
 
 #include <memory>
 #include <new>
-#include <string_view>
 #include <vector>
 
 namespace lazuli::blob {
@@ -32,15 +31,5 @@ struct ScratchAllocator {
 
 template <typename T>
 using Scratch = std::vector<T, ScratchAllocator<T>>;
-
-inline constexpr size_t kPageBytes = 4096;
-
-// madvise(), for the pages that lie wholly within the bytes.
-inline void advise(std::string_view bytes, int advice) {
-  const size_t before = -reinterpret_cast<uintptr_t>(bytes.data()) % kPageBytes;
-  if (bytes.size() >= before + kPageBytes)
-    madvise(const_cast<char*>(bytes.data()) + before, (bytes.size() - before) / kPageBytes * kPageBytes,
-            advice);
-}
 
 }  // namespace lazuli::blob

@@ -8,49 +8,55 @@
 namespace lazuli::blob {
 
 Words Stock::Frame::use(Expander& expander) {
-  std::string read(extent ? extent->bytes() : 0, 0);
+  std::string read(extent ? size : 0, 0);
   if (extent && !extent->read(read.data()))
     throw DiskFailure("the node's disk has damaged a part of a snapshot");
-  const Words words = expander.words_of(extent ? read : bytes);
+  const Words words = expander.words_of({extent ? read.data() : bytes.get(), size});
   if (--uses == 0) drop();
   return words;
 }
 
 void Stock::Frame::drop() {
-  advise(std::exchange(bytes, {}), MADV_DONTNEED);
+  bytes.reset();
   extent.reset();
 }
 
 void Stock::begin_file() {
   ++files_;
-  partial_.clear();
+  head_.clear();
+  partial_.reset();
   last_ = nullptr;
 }
 
 void Stock::add(std::string_view bytes, Disk* disk) {
-  constexpr size_t kMostReservedBytes = size_t{1} << 20;
-  const auto fill_to = [&](size_t size) {
-    const std::string_view more = bytes.substr(0, size - std::min(size, partial_.size()));
-    partial_ += more;
-    bytes.remove_prefix(more.size());
-    return partial_.size() >= size;
+  const auto take = [&](size_t most) {
+    const std::string_view taken = bytes.substr(0, most);
+    bytes.remove_prefix(taken.size());
+    return taken;
   };
-  for (FrameHead head; fill_to(sizeof head);) {
-    std::memcpy(&head, partial_.data(), sizeof head);
+  for (FrameHead head; (head_ += take(sizeof head - head_.size())).size() == sizeof head; head_.clear()) {
+    std::memcpy(&head, head_.data(), sizeof head);
     if (head.frame_bytes < sizeof head) return;
-    partial_.reserve(std::min<size_t>(head.frame_bytes, kMostReservedBytes));
-    if (!fill_to(head.frame_bytes)) return;
-    Frame& frame = frames_.emplace_back(std::exchange(partial_, {}));
+    if (!partial_) {
+      // A frame that goes to the disk must not keep a block.
+      partial_ = disk == nullptr
+                     ? pile_.take(head.frame_bytes)
+                     : std::shared_ptr<char>(new char[head.frame_bytes], std::default_delete<char[]>());
+      partial_bytes_ = head_.copy(partial_.get(), sizeof head);
+    }
+    partial_bytes_ += take(head.frame_bytes - partial_bytes_).copy(partial_.get() + partial_bytes_, SIZE_MAX);
+    if (partial_bytes_ < head.frame_bytes) return;
+    Frame& frame = frames_.emplace_back(std::move(partial_), head.frame_bytes);
     frame.id = head.id;
-    frame.place = {kFirstRestoredFile + files_ - 1, static_cast<uint32_t>(head.frame_bytes)};
+    frame.file = kFirstRestoredFile + files_ - 1;
     last_ = by_id_[head.id] = &frame;
-    if (disk != nullptr) frame.extent = disk->write(frame.bytes);
-    if (frame.extent) std::string().swap(frame.bytes);
+    if (disk != nullptr) frame.extent = disk->write({frame.bytes.get(), frame.size});
+    if (frame.extent) frame.bytes.reset();
   }
 }
 
 Stock::Frame& Stock::last() {
-  if (last_ == nullptr || partial_.find_first_not_of('\0') != std::string::npos)
+  if (last_ == nullptr || head_.find_first_not_of('\0') != std::string::npos)
     throw Error("a part of a snapshot ends early");
   return *last_;
 }
@@ -62,6 +68,7 @@ Stock::Frame& Stock::find(const Id& id) {
 }
 
 void Stock::drop_unused() {
+  pile_ = {};
   for (Frame& frame : frames_) {
     if (frame.uses == 0) frame.drop();
   }
@@ -70,8 +77,8 @@ void Stock::drop_unused() {
 Catalogue Stock::catalogue(const Key& key) const {
   Catalogue made{.key = key};
   for (const Frame& frame : frames_) {
-    made.blobs[frame.id] = frame.place;
-    made.file_bytes[frame.place.file] += frame.place.bytes;
+    made.blobs[frame.id] = {frame.file, static_cast<uint32_t>(frame.size)};
+    made.file_bytes[frame.file] += frame.size;
   }
   return made;
 }

@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "blob/catalogue.h"
 #include "blob/frames.h"
+#include "blob/pile.h"
 
 namespace lazuli::blob {
 
@@ -27,10 +28,11 @@ class Stock {
     Words use(Expander& expander);
     void drop();
 
-    std::string bytes;
+    std::shared_ptr<char> bytes;
+    size_t size = 0;
     std::optional<Disk::Extent> extent;  // In their place.
     Id id{};
-    Catalogue::Place place;
+    uint32_t file = 0;
     std::atomic<size_t> uses = 0;
   };
 
@@ -48,7 +50,10 @@ class Stock {
 
  private:
   uint32_t files_ = 0;
-  std::string partial_;
+  Pile pile_;
+  std::string head_;               // Of the frame that is coming.
+  std::shared_ptr<char> partial_;  // That frame, once its head is whole.
+  size_t partial_bytes_ = 0;
   std::deque<Frame> frames_;
   absl::flat_hash_map<Id, Frame*> by_id_;
   Frame* last_ = nullptr;

@@ -72,8 +72,10 @@ class Input {
   // Checks that nothing is left.
   void finish() const;
 
+  [[nodiscard]] size_t threads() const { return threads_; }
   [[nodiscard]] const Key& key() const { return key_; }
-  [[nodiscard]] Id next_id() const { return frames_.at(frames_read_)->id; }
+  // Of the frame that is so many after the next, unless that has been passed over.
+  [[nodiscard]] Id id_ahead(size_t frames) const { return frames_.at(frames_read_ + frames)->id; }
 
  private:
   Words expand(size_t number, Expander& expander);

@@ -10,11 +10,11 @@
 //
 // Distances repeat, so they compress well.
 //
-// First comes an index: the slabs' sizes, the number of Remotes, the tasks, the keys of mutable state, and
-// the values that the writer's owner has numbered. Then come the slabs. A slab's size is two numbers: the
-// words of its small objects, and those of its last one if that is larger than a granule. Receipts and the
-// entries of bales are written as plain objects. Last come the receipts' bytes, in the order of their
-// numbers, each in a frame that begins with its size.
+// First comes an index: Recollection::most_bytes, the slabs' sizes, the number of Remotes, the tasks, the
+// keys of mutable state, and the values that the writer's owner has numbered. Then come the slabs. A slab's
+// size is two numbers: the words of its small objects, and those of its last one if that is larger than a
+// granule. Receipts and the entries of bales are written as plain objects. Last come the receipts' bytes, in
+// the order of their numbers, each in a frame that begins with its size.
 //
 // The slabs of one *tract* of addresses, which in the old space is a chunk, have consecutive numbers. Those
 // stay the same all through a run, and in the next if the tract is loaded into a chunk of its own. Their

@@ -3,13 +3,15 @@
 #include <cstring>
 #include <mutex>
 #include <span>
+#include <variant>
 
 #include "base/bytes.h"
+#include "blob/team.h"
 #include "machine/spill/bales.h"
 #include "policy/snapshots.h"
 #include "snapshot/heap_format.h"
+#include "snapshot/intact_tracts.h"
 #include "snapshot/overflow.h"
-#include "snapshot/slabs.h"
 
 namespace lazuli::snapshot {
 namespace {
@@ -35,19 +37,37 @@ class HeapLoader {
     for_each_root([&](uint64_t& bits) { bits = decode(bits).bits; });
     for (auto& [old_id, task] : tasks_) loaded_.tasks[old_id] = machine_.restore(std::move(task));
     machine_.cells().restore(cells_);
+    findings_.resize(loaded_.recollection.tracts.size());
+    for (size_t number = 0; number < frames.size() && !spills; ++number) {
+      if (!frames[number].offset) findings_.at(frames[number].slab / kTractSlabs).blob = in_.id_ahead(number);
+    }
     in_.read_frames(frames.size(), [&](size_t number, Words words) {
       read_frame(frames[number], checked(frames[number], words));
     });
     if (overflow_) {
-      for (const auto& [words, place, is_tag] : overflow_->unlinked())
-        is_tag ? link(words.subspan(2), place) : link_objects(words, place);
+      Outlook unused;
+      for (const auto& [words, place, is_tag] : overflow_->unlinked()) {
+        if (is_tag)
+          link(words.subspan(2));
+        else
+          link_objects(words, place, unused);
+      }
     }
     for (Value* field : young_fields_) heap_.write(*field, *field);
     read_spilled();
+    if (words * sizeof(uint64_t) <= loaded_.recollection.most_bytes) remember_tracts();
     return std::move(loaded_);
   }
 
  private:
+  // Of one tract's small objects.
+  struct Findings {
+    blob::Id blob{};
+    Outlook outlook;
+    std::array<uint16_t, kTractSlabs> last_words{};  // Of each slab's last one.
+    std::optional<PlainTract> plain;
+  };
+
   void check_room(size_t words) {
     const size_t bytes = heap_.old_bytes() + machine_.bales().held_bytes() + words * sizeof(uint64_t);
     if (words > heap_.limit_bytes() || bytes > policy::most_loaded_bytes(heap_.limit_bytes()))
@@ -55,6 +75,7 @@ class HeapLoader {
   }
 
   void read_index(ByteReader index) {
+    loaded_.recollection.most_bytes = index.varint();
     sizes_.resize(index.count());
     for (SlabSize& size : sizes_) {
       size.small_words = index.varint();
@@ -170,7 +191,7 @@ class HeapLoader {
     machine_.bales().adopt(bale_entries_);
     std::ranges::sort(receipts_, {}, [](Value receipt) { return receipt.raw(0); });
     for (const Value receipt : receipts_) {
-      const blob::Id id = in_.next_id();
+      const blob::Id id = in_.id_ahead(0);
       ByteReader lot(blob::bytes_of(in_.read_frame()));
       machine_.bales().cellar().store(lot.raw(lot.word()), receipt);
       loaded_.recollection.lots.emplace(receipt.raw(0), id);
@@ -183,38 +204,91 @@ class HeapLoader {
     if (frame.offset) {
       const std::span to = slabs_[2 * frame.slab + 1].subspan(*frame.offset, words.size());
       std::ranges::copy(words, to.begin());
-      if (!sizes_[frame.slab].is_bytes) link(to.subspan(*frame.offset == 0 ? 1 : 0), 0);
+      if (!sizes_[frame.slab].is_bytes) link(to.subspan(*frame.offset == 0 ? 1 : 0));
       return;
     }
+    Findings& findings = findings_[frame.slab / kTractSlabs];
     for (uint64_t number = frame.slab; !words.empty(); ++number) {
       const std::span slab = slabs_[2 * number];
       std::ranges::copy(words.first(slab.size()), slab.begin());
       words = words.subspan(slab.size());
-      link_objects(slab, place_of(number));
+      findings.last_words.at(number - frame.slab) = link_objects(slab, place_of(number), findings.outlook);
     }
   }
 
-  // `place` is that of the first of them.
-  void link_objects(std::span<uint64_t> slab, uint64_t place) {
-    for_each_object(slab, place, [&](std::span<uint64_t> object, uint64_t own_place) {
+  // `place` is that of the first of them. Returns the words of the last.
+  size_t link_objects(std::span<uint64_t> objects, uint64_t place, Outlook& outlook) {
+    size_t last_words = 0;
+    for_each_object(objects, place, [&](std::span<uint64_t> object, uint64_t own_place) {
       const Header header{object[0]};
-      if (header.is_blackhole())
-        object[0] += (uint64_t{loaded_.tasks.at(header.task())} - header.task()) << 32;
-      if (machine::is_spilled(header)) {
-        const std::scoped_lock lock(mutex_);
-        (header == machine::kReceipt ? receipts_ : bale_entries_).push_back(Value::of(object.data()));
+      last_words = object.size();
+      if (header.kind() > Kind::Selector) [[unlikely]] {
+        outlook.is_plain = false;
+        adopt(object);
       }
-      link(object.subspan(1, header.pointer_count()), own_place);
+      for (uint64_t& field : object.subspan(1, header.pointer_count())) {
+        if (is_written_as_it_is(Value{field})) continue;
+        const uint64_t near = reinterpret_cast<uint64_t>(object.data()) + field - kNear;
+        if (field >> 32 == 0 && near - reinterpret_cast<uint64_t>(objects.data()) < objects.size_bytes()) {
+          field = near;
+          continue;
+        }
+        field = from_afar(field, own_place);
+        if (!is_in_a_slab(field))
+          outlook.is_open = true;
+        else if (slab_of(field) / kTractSlabs != slab_of(place) / kTractSlabs)
+          outlook.add_target(slab_of(field) / kTractSlabs);
+        link({&field, 1});
+      }
     });
+    return last_words;
   }
 
-  void link(std::span<uint64_t> fields, uint64_t place) {
+  void adopt(std::span<uint64_t> object) {
+    const Header header{object[0]};
+    if (header.is_blackhole()) object[0] += (uint64_t{loaded_.tasks.at(header.task())} - header.task()) << 32;
+    if (machine::is_spilled(header)) {
+      const std::scoped_lock lock(mutex_);
+      (header == machine::kReceipt ? receipts_ : bale_entries_).push_back(Value::of(object.data()));
+    }
+  }
+
+  // None of them is near.
+  void link(std::span<uint64_t> fields) {
     for (uint64_t& field : fields) {
-      if (is_written_as_it_is(Value{field})) continue;
-      field = decode(from_afar(field, place)).bits;
+      field = decode(field).bits;
       if (!heap_.is_young(Value{field})) continue;
       const std::scoped_lock lock(mutex_);
       young_fields_.push_back(reinterpret_cast<Value*>(&field));
+    }
+  }
+
+  void remember_tracts() {
+    Recollection& made = loaded_.recollection;
+    blob::for_each_in_parallel<std::monostate>(
+        findings_.size(), in_.threads(), [&](size_t number, std::monostate) {
+          if (made.tracts[number] == 0) return;
+          Findings& findings = findings_[number];
+          Tract tract(made.tracts[number], number);
+          const auto mark = [&](Words words) {
+            if (!words.empty()) tract.slab_of(words.data()).mark(words.data(), words.size());
+          };
+          for (size_t slab = number * kTractSlabs; const size_t last_words : findings.last_words) {
+            const Words small = slabs_[2 * slab];
+            mark(small.first(small.size() - last_words));
+            mark(small.last(last_words));
+            mark(slabs_[2 * slab++ + 1]);
+          }
+          tract.count();
+          findings.plain = describe(tract, std::move(findings.outlook), in_.key());
+        });
+    made.major_collections = heap_.statistics().major_collections;
+    for (uint32_t number = 0; number < findings_.size(); ++number) {
+      std::optional<PlainTract>& plain = findings_[number].plain;
+      if (!plain) continue;
+      plain->blob = findings_[number].blob;
+      made.settled_bytes += plain->words * sizeof(uint64_t);
+      made.plain.emplace(number, std::move(*plain));
     }
   }
 
@@ -231,6 +305,7 @@ class HeapLoader {
   machine::Cells::Saved cells_;
   std::vector<Value> receipts_;
   std::vector<Value> bale_entries_;
+  std::vector<Findings> findings_;
   LoadedHeap loaded_;
 };
 

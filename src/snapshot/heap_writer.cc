@@ -131,6 +131,8 @@ size_t HeapWriter::write(blob::Output& out) {
     }
   }
   for (const auto& [id, task] : tasks_) words += task.stack.size();
+  constexpr size_t kNegligibleBytes = size_t{16} << 20;
+  if (last_.plain.empty()) last_.most_bytes = 2 * words * sizeof(uint64_t) + kNegligibleBytes;
   write_index(out, sizes);
   const std::vector<FramePlan> frames = plan_frames(sizes);
   const size_t first_frame = write_frames(out, frames);
@@ -142,7 +144,7 @@ size_t HeapWriter::write(blob::Output& out) {
   for (size_t number = first_frame; const FramePlan& frame : frames) {
     const blob::Id id = out.id(number++);
     std::optional<PlainTract>& tract = plain_[frame.slab / kTractSlabs];
-    if (frame.offset || !tract) continue;
+    if (frame.offset || !tract || words * sizeof(uint64_t) > last_.most_bytes) continue;
     tract->blob = id;
     last_.settled_bytes += tract->words * sizeof(uint64_t);
     last_.plain.emplace(frame.slab / kTractSlabs, std::move(*tract));
@@ -158,6 +160,7 @@ size_t HeapWriter::write(blob::Output& out) {
 
 void HeapWriter::write_index(blob::Output& out, std::span<const SlabSize> sizes) {
   ByteWriter index;
+  index.varint(last_.most_bytes);
   index.varint(sizes.size());
   for (const SlabSize& size : sizes) {
     index.varint(size.small_words);
@@ -238,7 +241,7 @@ Words HeapWriter::fill_small(const Tract& tract, uint64_t* buffer) {
   uint64_t* to = buffer;
   Outlook outlook;
   for (const Slab& slab : tract.slabs()) to = write_small(slab, to, outlook);
-  plain_[tract.number()] = intact_.describe(tract, std::move(outlook));
+  plain_[tract.number()] = describe(tract, std::move(outlook), last_.catalogue.key);
   return {buffer, to};
 }
 

@@ -88,7 +88,7 @@ std::optional<blob::Id> IntactTracts::blob_of(const Tract& tract, const Slabs& s
   return last.blob;
 }
 
-std::optional<PlainTract> IntactTracts::describe(const Tract& tract, Outlook outlook) const {
+std::optional<PlainTract> describe(const Tract& tract, Outlook outlook, const blob::Key& key) {
   size_t small_words = tract.words();
   for (const Slab& slab : tract.slabs()) {
     small_words -= slab.large().size();
@@ -101,7 +101,7 @@ std::optional<PlainTract> IntactTracts::describe(const Tract& tract, Outlook out
   std::ranges::sort(targets);
   targets.erase(std::ranges::unique(targets).begin(), targets.end());
   return PlainTract{
-      .image = last_.catalogue.key.id_of(tract.memory()),
+      .image = key.id_of(tract.memory()),
       .words = tract.words(),
       .marks = tract.save_marks(),
       .targets = {targets.begin(), targets.begin() + std::min<ptrdiff_t>(std::ssize(targets), kMostTargets)},

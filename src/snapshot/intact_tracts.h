@@ -10,6 +10,9 @@
 //
 // In the first case its blob is the same as before, unless it or one of those has gained a mark. That happens
 // if an object that no root of the last part reached has been found again, as in a memo table.
+//
+// A tract that is loaded into a chunk of its own is intact from then on. So a job whose runs are short may
+// never have a major collection, and all of its heap is traced again whenever that has doubled.
 #pragma once
 
 #include <optional>
@@ -32,6 +35,9 @@ struct Outlook {
   bool is_plain = true;
 };
 
+// The tract must be counted. Nothing unless it is worth remembering. It lacks its blob. Thread-safe.
+std::optional<PlainTract> describe(const Tract& tract, Outlook outlook, const blob::Key& key);
+
 class IntactTracts {
  public:
   // It forgets the tracts that are not intact.
@@ -42,10 +48,8 @@ class IntactTracts {
   // Goes on from the tracts that have been covered since the last call. Gives nothing once there are no more.
   std::optional<std::vector<Value>> follow(Slabs& slabs);
 
-  // The rest are for when all is marked and counted.
+  // For when all is marked and counted.
   [[nodiscard]] std::optional<blob::Id> blob_of(const Tract& tract, const Slabs& slabs) const;
-  // Nothing unless it is worth remembering. It lacks its blob. Any threads may call it.
-  [[nodiscard]] std::optional<PlainTract> describe(const Tract& tract, Outlook outlook) const;
 
  private:
   [[nodiscard]] const PlainTract* find(size_t number) const;

@@ -108,6 +108,7 @@ void Participant::add_piece(const wire::Piece& piece) {
 }
 
 void Participant::begin(const wire::Begin& order, Time now) {
+  summed_up_at_ = now;
   std::map<net::Peer, net::Peer> hosts;
   for (const wire::Host& host : order.hosts())
     hosts[net::Peer::from_bytes(host.writer())] = net::Peer::from_bytes(host.node());
@@ -149,7 +150,7 @@ void Participant::begin(const wire::Begin& order, Time now) {
 
 void Participant::cut(uint32_t epoch, Time now) {
   if (epoch <= epoch_) return;
-  const Time start = now;
+  cut_at_ = now;
   writing_.reset();
   part_bytes_ = 0;
   next_.clear();
@@ -157,7 +158,7 @@ void Participant::cut(uint32_t epoch, Time now) {
     writing_ = start_writing(epoch);
     epoch_ = epoch;
   });
-  paused_ = now - start;
+  paused_ = now - cut_at_;
 }
 
 std::unique_ptr<Writing> Participant::start_writing(uint32_t epoch) {
@@ -224,6 +225,7 @@ Time Participant::serve(Time now) {
   if (is_real_ && summary->heap_bytes() > kUncountedBytes) malloc_trim(0);
   summary->set_epoch(epoch_);
   summary->set_paused_seconds(seconds(paused_));
+  summary->set_interval_seconds(seconds(cut_at_ - std::min(cut_at_, std::exchange(summed_up_at_, cut_at_))));
   summary->set_output_bytes(output_bytes_);
   wire::Notice notice;
   *notice.mutable_summary() = std::move(*summary);

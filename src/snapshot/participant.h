@@ -75,6 +75,8 @@ class Participant {
 
   std::unique_ptr<Writing> writing_;
   Duration paused_{};
+  Time cut_at_ = kNever;
+  Time summed_up_at_ = kNever;  // The last cut that has had a summary, or the start.
   uint64_t output_bytes_ = 0;
   size_t untaken_pieces_ = 0;
   size_t part_bytes_ = 0;

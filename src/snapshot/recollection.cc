@@ -26,6 +26,7 @@ std::string Recollection::save() const {
     write_id(id);
   }
   out.varint(settled_bytes);
+  out.varint(most_bytes);
   return out.take();
 }
 
@@ -45,6 +46,7 @@ Recollection Recollection::parse(std::string_view bytes) {
   made.major_collections = in.varint();
   for (size_t count = in.count(); count > 0; --count) made.lots.insert({in.varint(), read_id()});
   made.settled_bytes = in.varint();
+  made.most_bytes = in.varint();
   return made;
 }
 

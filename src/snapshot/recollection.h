@@ -34,6 +34,7 @@ struct Recollection {
   uint64_t major_collections = 0;                   // Before those were found.
   absl::flat_hash_map<uint64_t, blob::Id> lots;     // By their numbers in the cellar.
   size_t settled_bytes = 0;                         // Of the heap, in those tracts.
+  size_t most_bytes = 0;                            // Of a part. The one after a larger one is traced afresh.
 };
 
 }  // namespace lazuli::snapshot

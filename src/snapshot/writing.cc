@@ -1,6 +1,5 @@
 #include "snapshot/writing.h"
 
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -18,6 +17,7 @@
 #include "base/error.h"
 #include "base/processor_time.h"
 #include "base/shared_pages.h"
+#include "blob/pile.h"
 #include "heap/region.h"
 
 namespace lazuli::snapshot {
@@ -46,50 +46,41 @@ class Written : public Writing {
 
   std::string take(size_t bytes) override {
     std::string piece;
-    while (!blocks_.empty() && piece.size() < bytes) {
-      const size_t count = std::min(bytes - piece.size(), blocks_.front().size - taken_);
-      piece.append(blocks_.front().data() + taken_, count);
-      taken_ += count;
-      if (taken_ < blocks_.front().size) break;
-      blocks_.pop_front();
-      taken_ = 0;
+    piece.reserve(std::min(bytes, left_bytes_));
+    while (!frames_.empty() && piece.size() < bytes) {
+      std::string_view& rest = frames_.front().rest;
+      const std::string_view more = rest.substr(0, bytes - piece.size());
+      piece += more;
+      rest.remove_prefix(more.size());
+      if (rest.empty()) frames_.pop_front();
     }
+    left_bytes_ -= piece.size();
     return piece;
   }
   std::optional<wire::Summary> summary() override {
-    return blocks_.empty() ? std::optional(summary_) : std::nullopt;
+    return frames_.empty() ? std::optional(summary_) : std::nullopt;
   }
 
  private:
-  struct Block {
-    explicit Block(size_t bytes) : memory(bytes, blob::kPageBytes) {}
-    [[nodiscard]] char* data() const { return reinterpret_cast<char*>(memory.begin()); }
-
-    heap::Region memory;
-    size_t size = 0;
+  struct Frame {
+    std::shared_ptr<char> room;
+    std::string_view rest;
   };
 
   void add(std::string_view frame) {
-    char* const to = reserve(frame.size());
-    blob::advise({to, frame.size()}, MADV_POPULATE_WRITE);
-    std::ranges::copy(frame, to);
-  }
-
-  char* reserve(size_t bytes) {
-    constexpr size_t kBlockBytes = size_t{8} << 20;
-    const std::scoped_lock lock(mutex_);
-    if (bytes > most_bytes_) throw TooLarge();
-    most_bytes_ -= bytes;
-    if (blocks_.empty() || blocks_.back().size + bytes > blocks_.back().memory.bytes())
-      blocks_.emplace_back(std::max(bytes, kBlockBytes));
-    Block& block = blocks_.back();
-    return block.data() + std::exchange(block.size, block.size + bytes);
+    std::unique_lock lock(mutex_);
+    if ((left_bytes_ += frame.size()) > most_bytes_) throw TooLarge();
+    const std::shared_ptr<char> room = pile_.take(frame.size());
+    frames_.push_back({room, {room.get(), frame.size()}});
+    lock.unlock();
+    std::ranges::copy(frame, room.get());
   }
 
   std::mutex mutex_;
   size_t most_bytes_;
-  std::deque<Block> blocks_;
-  size_t taken_ = 0;  // Of the first.
+  size_t left_bytes_ = 0;
+  blob::Pile pile_;
+  std::deque<Frame> frames_;
   wire::Summary summary_;
 };
 

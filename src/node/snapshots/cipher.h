@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <string>
-#include <string_view>
 
 #include "base/hash.h"
 
@@ -12,8 +11,9 @@ namespace lazuli::node {
 // A sealed piece ends with its tag.
 inline constexpr int kTagBytes = 16;
 
-std::string encrypt_piece(const Hash& key, uint64_t number, std::string_view piece);
+// Both work in place. The first gives the tag, and the second takes it off.
+std::string encrypt_piece(const Hash& key, uint64_t number, std::string& piece);
 // Throws Error unless it is that piece, as it was encrypted.
-std::string decrypt_piece(const Hash& key, uint64_t number, std::string_view sealed);
+void decrypt_piece(const Hash& key, uint64_t number, std::string& sealed);
 
 }  // namespace lazuli::node

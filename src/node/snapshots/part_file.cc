@@ -57,13 +57,14 @@ Portion walk(const fs::path& path, const Hash& key, const Hash& expected, Bookma
     const bool opens = is_wanted(at);
     const auto read_bytes = static_cast<int64_t>(opens ? size : kTagBytes);
     at.offset += static_cast<int64_t>(head.size() + size);
-    const std::string sealed = read_at(file, at.offset - read_bytes, read_bytes);
+    std::string sealed = read_at(file, at.offset - read_bytes, read_bytes);
+    at.hash = extend_hash(at.hash, sealed);
+    if (!opens) continue;
     try {
-      if (opens) portion.pieces.push_back(decrypt_piece(key, at.pieces, sealed));
+      decrypt_piece(key, at.pieces, portion.pieces.emplace_back(std::move(sealed)));
     } catch (const Error& error) {
       throw LackingFile("{}", error.what());
     }
-    at.hash = extend_hash(at.hash, sealed);
   }
   portion.next = at;
   return portion;
@@ -87,11 +88,22 @@ Portion read_portion(const Twins& paths, const Hash& key, const Hash& hash, Book
 
 Portion check_portion(const Twins& paths, const Hash& key, const Hash& hash, Bookmark at, uint32_t turn) {
   const auto has_turn = [&](const Bookmark& piece) {
-    return piece.offset < kPortionBytes || (piece.pieces + turn) % kTurnsToCheckAll == 0;
+    return turn != kNoTurn && (piece.offset < kPortionBytes || (piece.pieces + turn) % kTurnsToCheckAll == 0);
   };
   Portion checked;
   for (const fs::path& path : paths) checked.next = walk(path, key, hash, at, has_turn).next;
   return checked;
+}
+
+size_t bytes_to_check(size_t file_bytes) {
+  return std::min<size_t>(file_bytes, kPortionBytes + file_bytes / kTurnsToCheckAll);
+}
+
+SealedPiece FileSealer::seal(std::string piece) {
+  SealedPiece sealed{.body = std::move(piece)};
+  sealed.tag = encrypt_piece(key_, pieces_++, sealed.body);
+  hash_ = extend_hash(hash_, sealed.tag);
+  return sealed;
 }
 
 Descriptor open_job_folder(const fs::path& folder) {
@@ -105,8 +117,8 @@ void remove_job_folder(const fs::path& folder) {
   unlinkat(outer.get(), folder.filename().c_str(), AT_REMOVEDIR);
 }
 
-PartFileWriter::PartFileWriter(fs::path path, const Hash& key, const std::string& suffix)
-    : path_(std::move(path)), name_(path_.filename().string() + suffix), key_(key) {
+PartFileWriter::PartFileWriter(fs::path path, const std::string& suffix)
+    : path_(std::move(path)), name_(path_.filename().string() + suffix) {
   std::error_code error;
   fs::create_directories(path_.parent_path(), error);
   if (error) throw Error("{}: {}", path_.parent_path().string(), error.message());
@@ -125,14 +137,13 @@ void PartFileWriter::require_room() const {
     throw Error("{} is nearly full", path_.parent_path().parent_path().parent_path().string());
 }
 
-void PartFileWriter::append(std::string_view piece) {
+void PartFileWriter::append(const SealedPiece& piece) {
   require_room();
-  const std::string sealed = encrypt_piece(key_, pieces_++, piece);
   ByteWriter size;
-  size.word(sealed.size());
+  size.word(piece.body.size() + piece.tag.size());
   write(size.view());
-  write(sealed);
-  hash_ = extend_hash(hash_, sealed);
+  write(piece.body);
+  write(piece.tag);
   // Or else gigabytes would wait for finish(), which would hold up the disk's other users, and seem to hang.
   if (written_bytes_ < flushed_bytes_ + kFlushBytes) return;
   sync_file_range(file_.get(), flushed_bytes_, kFlushBytes, SYNC_FILE_RANGE_WRITE);
@@ -149,7 +160,7 @@ void PartFileWriter::write(std::string_view rest) {
   }
 }
 
-Hash PartFileWriter::finish() {
+void PartFileWriter::finish() {
   if (fdatasync(file_.get()) != 0) fail(path_.parent_path());
   file_.close();
   const std::string name = path_.filename();
@@ -160,7 +171,6 @@ Hash PartFileWriter::finish() {
     folder = folder.parent_path();
     fsync(Descriptor(open(folder.c_str(), O_RDONLY | O_CLOEXEC)).get());
   }
-  return hash_;
 }
 
 void PartFileWriter::remove() {

@@ -38,9 +38,31 @@ using Twins = std::vector<std::filesystem::path>;
 Portion read_portion(const Twins& paths, const Hash& key, const Hash& hash, Bookmark at);
 
 inline constexpr uint32_t kTurnsToCheckAll = 8;
+inline constexpr uint32_t kNoTurn = 0;  // Only the tags are read.
 // It reads every tag, the first few MiB, and of the other pieces those whose turn it is, in each. It gives
 // none.
 Portion check_portion(const Twins& paths, const Hash& key, const Hash& hash, Bookmark at, uint32_t turn);
+// In each turn.
+size_t bytes_to_check(size_t file_bytes);
+
+struct SealedPiece {
+  std::string body;
+  std::string tag;
+};
+
+// Encrypts the pieces of one file, in order, for all of its copies.
+class FileSealer {
+ public:
+  explicit FileSealer(const Hash& key) : key_(key) {}
+
+  SealedPiece seal(std::string piece);
+  [[nodiscard]] const Hash& hash() const { return hash_; }
+
+ private:
+  Hash key_;
+  uint64_t pieces_ = 0;
+  Hash hash_;
+};
 
 // Whoever may write in a vault could put a link in place of a cluster's folder or a job's. These follow none,
 // and do not throw.
@@ -50,10 +72,10 @@ void remove_job_folder(const std::filesystem::path& folder);
 class PartFileWriter {
  public:
   // The file's name has the suffix until it is finished.
-  PartFileWriter(std::filesystem::path path, const Hash& key, const std::string& suffix);
+  PartFileWriter(std::filesystem::path path, const std::string& suffix);
 
-  void append(std::string_view piece);
-  Hash finish();
+  void append(const SealedPiece& piece);
+  void finish();
   void remove();
   [[nodiscard]] uint64_t bytes() const { return written_bytes_; }
 
@@ -63,13 +85,10 @@ class PartFileWriter {
 
   std::filesystem::path path_;
   std::string name_;
-  Hash key_;
   Descriptor folder_;
   Descriptor file_;
-  uint64_t pieces_ = 0;
   off_t written_bytes_ = 0;
   off_t flushed_bytes_ = 0;
-  Hash hash_;
 };
 
 }  // namespace lazuli::node

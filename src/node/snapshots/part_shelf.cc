@@ -15,8 +15,10 @@ constexpr size_t kMaxPieceBytes = size_t{1} << 20;
 // A part holds a heap, its stacks and its tables.
 constexpr size_t kMostPartBytesPerLimit = 4;
 // Of a processor: to pass it on, encrypt it, write it and have a partner do so.
-constexpr Duration kStoringPerByte = 3ns;
+constexpr Duration kStoringPerByte = 2ns;
 constexpr Duration kCheckingPerByte = 1ns;
+// So that checks take about 1% of a processor, however often snapshots come.
+constexpr double kCheckedBytesPerSecond = 8 << 20;
 constexpr size_t kSuffixDigits = 24;
 constexpr uint32_t kLongestRestEpochs = 64;
 constexpr const char* kLostFile = "one of its files has gone, or is damaged";
@@ -165,6 +167,14 @@ void PartShelf::on_summary(snapshot::wire::Summary summary, bool sweeps_shared) 
                 summary_.heap_bytes(), part_->file.bytes, summary_.paused_seconds(),
                 summary_.aside_seconds());
   part_->sweeps_shared = sweeps_shared;
+  size_t check_bytes = bytes_to_check(part_->file.bytes);
+  for (const uint32_t number : summary_.bases()) {
+    if (const auto base = files_.find(number); base != files_.end())
+      check_bytes += bytes_to_check(base->second.bytes);
+  }
+  unchecked_seconds_ += summary_.interval_seconds();
+  if (unchecked_seconds_ * kCheckedBytesPerSecond >= static_cast<double>(check_bytes))
+    part_->check_bytes = check_bytes;
   part_->own = describe_part();
   if (part_->state != State::kSeeking) conclude();
 }
@@ -178,11 +188,8 @@ wire::Gathered PartShelf::describe_part() const {
   const uint64_t room_bytes = std::min<uint64_t>(context_.settings.memory_limit_bytes, job_bytes);
   if (summary_.heap_bytes() >= room_bytes)
     own.set_obstacle(fmt::format("{} was past its limit of memory", context_.settings.name));
-  Duration storing = kStoringPerByte * static_cast<int64_t>(part_->file.bytes);
-  for (const uint32_t epoch : summary_.bases()) {
-    if (const auto base = files_.find(epoch); base != files_.end())
-      storing += kCheckingPerByte * static_cast<int64_t>(base->second.bytes / kTurnsToCheckAll);
-  }
+  const Duration storing = kStoringPerByte * static_cast<int64_t>(part_->file.bytes) +
+                           kCheckingPerByte * static_cast<int64_t>(part_->check_bytes);
   own.set_cost_seconds(summary_.paused_seconds() + (summary_.aside_seconds() + seconds(storing)) /
                                                        static_cast<double>(context_.settings.evaluators));
   store::SnapshotPart& record = *own.add_parts();
@@ -250,7 +257,8 @@ void PartShelf::spread() {
   std::vector<std::pair<uint32_t, store::SnapshotPart*>> records{{part.epoch, own.mutable_parts(0)}};
   for (const uint32_t epoch : part.file.bases) records.emplace_back(epoch, own.mutable_parts(0)->add_bases());
   part.unspread_files = records.size();
-  ++turn_;
+  const uint32_t turn = part.check_bytes > 0 ? ++turn_ : kNoTurn;
+  if (turn != kNoTurn) unchecked_seconds_ = 0;
   for (std::set<net::Peer> keepers; const auto& [number, record] : records) {
     const File& file = files_.at(number);
     record->set_file(file.name);
@@ -261,7 +269,7 @@ void PartShelf::spread() {
     }
     wire::PartRequest request = request_about({Hash::from_bytes(spec_.job()), file.name}, file.hash);
     if (file.source) request.set_source(file.source->bytes());
-    request.set_spread(turn_);
+    request.set_spread(turn);
     if (keepers.insert(file.keeper).second) {
       *request.add_kept() = cut_.kept();
       request.mutable_kept()->Add(own_kept.begin(), own_kept.end());

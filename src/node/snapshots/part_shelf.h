@@ -80,6 +80,7 @@ class PartShelf {
     std::string refusal;       // The first of those that have.
     std::string failure;       // Of the one that took it.
     bool sweeps_shared = false;
+    size_t check_bytes = 0;  // None if it is too soon after the last check.
     size_t unspread_files = 0;
     std::optional<wire::Gathered> own;  // Once the summary has come.
   };
@@ -121,6 +122,7 @@ class PartShelf {
   std::vector<uint32_t> restored_;  // Their numbers, while a snapshot of an earlier run is kept.
   std::set<std::string> restored_suffixes_;
   uint32_t last_unfit_ = 0;
+  double unchecked_seconds_ = 0;
   uint32_t turn_ = 0;                                     // See check_portion().
   std::map<std::pair<net::Peer, uint64_t>, Rest> rests_;  // By keeper and mark.
   std::string detour_;  // Why the last file that missed this node's shared folder did so.

@@ -68,7 +68,8 @@ struct Vault::Draft {
     for (PartFileWriter& writer : std::exchange(writers, {})) writer.remove();
   }
 
-  // These two are the thread's.
+  // These three are the thread's.
+  FileSealer sealer;
   std::vector<PartFileWriter> writers;
   Written written;
   // These two are the loop's. No step may follow one that the queue has refused.
@@ -121,14 +122,14 @@ void Vault::write(const std::shared_ptr<Draft>& draft, std::function<void(Draft&
 }
 
 std::shared_ptr<Vault::Draft> Vault::begin(const File& file, bool is_copy, OnWritten done) {
-  const auto draft = std::make_shared<Draft>();
+  const auto draft = std::make_shared<Draft>(FileSealer(key_of(file)));
   if (!exists() || !options_.takes_files) draft->refusal = kNoFolder;
   write(
       draft,
-      [options = options_, paths = paths_of(file), key = key_of(file), is_copy](Draft& open) {
+      [options = options_, paths = paths_of(file), is_copy](Draft& open) {
         open.written.mark = make_mark(options);
         for (const fs::path& path : paths)
-          open.writers.emplace_back(path, key, is_copy ? fmt::format(".{}", random_number()) : "");
+          open.writers.emplace_back(path, is_copy ? fmt::format(".{}", random_number()) : "");
       },
       std::move(done));
   return draft;
@@ -137,8 +138,9 @@ std::shared_ptr<Vault::Draft> Vault::begin(const File& file, bool is_copy, OnWri
 void Vault::append(const std::shared_ptr<Draft>& draft, std::string piece, OnWritten done) {
   write(
       draft,
-      [piece = std::move(piece)](Draft& open) {
-        for (PartFileWriter& writer : open.writers) writer.append(piece);
+      [piece = std::move(piece)](Draft& open) mutable {
+        const SealedPiece sealed = open.sealer.seal(std::move(piece));
+        for (PartFileWriter& writer : open.writers) writer.append(sealed);
       },
       std::move(done));
 }
@@ -147,7 +149,8 @@ void Vault::finish(const std::shared_ptr<Draft>& draft, OnWritten done) {
   write(
       draft,
       [](Draft& open) {
-        for (PartFileWriter& writer : open.writers) open.written.hash = writer.finish();
+        for (PartFileWriter& writer : open.writers) writer.finish();
+        open.written.hash = open.sealer.hash();
       },
       std::move(done));
 }

@@ -98,6 +98,20 @@ TEST(IntactTracts, AreNotTracedAgain) {
   EXPECT_EQ(heap_bytes(kept.get()), whole_bytes / 2);
 }
 
+TEST(IntactTracts, LoseTheirGarbageOnceThePartHasDoubled) {
+  Lineage from;
+  const Value garbage = from.heap.make_bytes(std::string(1 << 20, 0));
+  const Value list = from.old_list(5000);
+  const auto heap_bytes = [&](const std::vector<Value>& roots) {
+    return from.write(roots, [](std::string_view) {}).heap_bytes();
+  };
+  const size_t first_bytes = heap_bytes({from.old_pair(garbage, list)});
+  EXPECT_EQ(heap_bytes({list}), first_bytes);
+  const Value more = from.heap.make_bytes(std::string(20 << 20, 0));
+  const size_t grown_bytes = heap_bytes({list, more});
+  EXPECT_LT(heap_bytes({list, more}), grown_bytes - (1 << 20));
+}
+
 TEST(IntactTracts, LeadToAThunkThatHasBeenUpdatedSince) {
   Lineage from;
   const Value thunk = from.old_pair({}, {}, kThunk);
@@ -189,9 +203,11 @@ TEST(LaterParts, BuildOnTheFilesThatTheirHeapWasRestoredFrom) {
   Lineage second;
   second.old_list(30'000);
   const heap::Handle list(second.heap, first.load_into(second));
-  second.heap.collect(true);
-  EXPECT_LT(second.save(list.get()), whole_bytes / 10);
-  expect_to_load(second, list.get());
+  EXPECT_GT(second.last.settled_bytes, 10'000'000);
+  for (int collections = 0; collections < 2; ++collections, second.heap.collect(true)) {
+    EXPECT_LT(second.save(list.get()), whole_bytes / 10);
+    expect_to_load(second, list.get());
+  }
 }
 
 TEST(LaterParts, DoNotReadSpilledDataThatABaseHas) {
