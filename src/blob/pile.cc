@@ -9,16 +9,23 @@
 
 namespace lazuli::blob {
 
+void copy_to_pile(std::string_view bytes, char* room) {
+  constexpr size_t kPageBytes = 4096;
+  const size_t before = reinterpret_cast<uintptr_t>(room) % kPageBytes;
+  if (bytes.size() > kPageBytes) madvise(room - before, before + bytes.size(), MADV_POPULATE_WRITE);
+  std::ranges::copy(bytes, room);
+}
+
 std::shared_ptr<char> Pile::take(size_t bytes) {
-  constexpr size_t kHugePageBytes = size_t{2} << 20;
+  constexpr size_t kBlockBytes = size_t{2} << 20;
   if (bytes > room_bytes_) {
-    room_bytes_ = std::max(bytes, 2 * kHugePageBytes);
-    const size_t mapped_bytes = room_bytes_ + kHugePageBytes;
-    void* pages = mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    const size_t size = std::max(bytes, kBlockBytes);
+    void* pages = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (pages == MAP_FAILED) throw std::bad_alloc();
-    madvise(pages, mapped_bytes, block_ ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
-    block_.reset(static_cast<char*>(pages), [=](char* first) { munmap(first, mapped_bytes); });
-    top_ = block_.get() + -reinterpret_cast<uintptr_t>(pages) % kHugePageBytes;
+    madvise(pages, size, MADV_NOHUGEPAGE);
+    block_.reset(static_cast<char*>(pages), [=](char* first) { munmap(first, size); });
+    top_ = block_.get();
+    room_bytes_ = size;
   }
   room_bytes_ -= bytes;
   return {block_, std::exchange(top_, top_ + bytes)};

@@ -44,7 +44,8 @@ void Stock::add(std::string_view bytes, Disk* disk) {
                      : std::shared_ptr<char>(new char[head.frame_bytes], std::default_delete<char[]>());
       partial_bytes_ = head_.copy(partial_.get(), sizeof head);
     }
-    partial_bytes_ += take(head.frame_bytes - partial_bytes_).copy(partial_.get() + partial_bytes_, SIZE_MAX);
+    const std::string_view more = take(head.frame_bytes - partial_bytes_);
+    copy_to_pile(more, partial_.get() + std::exchange(partial_bytes_, partial_bytes_ + more.size()));
     if (partial_bytes_ < head.frame_bytes) return;
     Frame& frame = frames_.emplace_back(std::move(partial_), head.frame_bytes);
     frame.id = head.id;

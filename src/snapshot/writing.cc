@@ -73,7 +73,7 @@ class Written : public Writing {
     const std::shared_ptr<char> room = pile_.take(frame.size());
     frames_.push_back({room, {room.get(), frame.size()}});
     lock.unlock();
-    std::ranges::copy(frame, room.get());
+    blob::copy_to_pile(frame, room.get());
   }
 
   std::mutex mutex_;
