@@ -96,7 +96,7 @@ class Translator {
     if (makes_calls_) {
       budget_->setOperand(1, out_.getInt32(kernel::kCostOfFrame + locals_.size() + most_operands_));
       out_.trap_if(out_.CreateIsNeg(budget_), Trap::kDepth);
-      if (!getenv("XNOENTRY")) out_.pause_if_wanted();
+      out_.pause_if_wanted();
     }
     out_.CreateBr(body);
   }
@@ -178,13 +178,9 @@ class Translator {
     const Label end = new_label(block.decl.sig.result_types);
     out_.CreateBr(prepare_branch(head));
     stack_.resize(stack_.size() - head.values.size());
-    const Label again{out_.new_block(), head.values};
-    out_.SetInsertPoint(again.block);
-    if (getenv("XBACK")) out_.pause_if_wanted();
-    out_.CreateBr(head.block);
     land(head);
-    if (!getenv("XBACK")) out_.pause_if_wanted();
-    write_body(block.exprs, again, end, head.values.size());
+    out_.pause_if_wanted();
+    write_body(block.exprs, head, end, head.values.size());
     land(end);
   }
 

@@ -64,7 +64,7 @@ void Writer::trap_if(llvm::Value* condition, kernel::Trap trap) {
 }
 
 void Writer::suspend() {
-  llvm::Value* const code = CreateLoad(getPtrTy(), in_context(offsetof(kernel::Context, suspend)), true);
+  llvm::Value* const code = CreateLoad(getPtrTy(), in_context(offsetof(kernel::Context, suspend)));
   CreateCall(llvm::FunctionType::get(getVoidTy(), false), code)
       ->setCallingConv(llvm::CallingConv::PreserveAll);
 }
