@@ -130,7 +130,12 @@ void Arena::resume() {
   running = nullptr;
 }
 
+void Arena::use_huge_pages() {
+  if (!std::exchange(has_huge_pages_, true)) madvise(memory_, kReachBytes, MADV_HUGEPAGE);
+}
+
 void Arena::clear() {
+  if (std::exchange(has_huge_pages_, false)) madvise(memory_, kReachBytes, MADV_NOHUGEPAGE);
   if (const uint64_t bytes = context().memory_bytes; bytes <= kKeptMemoryBytes) {
     std::memset(memory_, 0, bytes);
   } else {

@@ -27,11 +27,14 @@ class Arena {
   void start(uintptr_t entry);
   // Runs the kernel until it makes a request. A bad access is one for a trap.
   void resume();
+  // Until clear(). It pays only in a long call, since each such page takes about 0.1 ms to make.
+  void use_huge_pages();
   // Makes the memory zero again, and gives all but a little back to the system.
   void clear();
 
  private:
   char* memory_ = nullptr;
+  bool has_huge_pages_ = false;
 };
 
 }  // namespace lazuli::kernel

@@ -25,7 +25,9 @@ LostWorkers::NewRun LostWorkers::note(const store::Stats& all, size_t nodes) {
   const double snapshots = store::counter(all, "snapshots");
   unsaved_seconds_ = progress + (std::exchange(snapshots_, snapshots) == snapshots ? unsaved_seconds_ : 0);
   const auto heap_bytes = static_cast<uint64_t>(store::counter(all, "max_node_live_bytes"));
-  const double price = seconds(kLeastLoss + policy::price_of_moving(rollbacks_, {}, heap_bytes));
+  // A new run begins every call of a kernel again.
+  const double price = seconds(kLeastLoss + policy::price_of_moving(rollbacks_, {}, heap_bytes)) +
+                       store::counter(all, "max_kernel_call_seconds");
   if (lost_seconds_ <= price) return NewRun::kNotYet;
   // Each run that keeps nothing lasts longer than the last, so the job ends even if workers keep dying.
   return lost_seconds_ > price * std::exp2(earlier_starts_) + unsaved_seconds_ ? NewRun::kEvenWithout

@@ -432,6 +432,9 @@ void translate(const Module& module, uint32_t symbol, llvm::Module& into, size_t
       llvm::GlobalValue::ExternalLinkage, fmt::format("{}{}", codegen::kProcedureLetter, number), into);
   function.setDoesNotThrow();
   function.addFnAttr("no-builtins");
+  // Stores of constants would be merged into ones that need more alignment than a procedure has.
+  function.addFnAttr(llvm::Attribute::NoImplicitFloat);
+  function.addFnAttr("prefer-vector-width", "128");
   function.addFnAttr("probe-stack", "inline-asm");  // So that no frame can pass over the guard.
   if (source == nullptr) return write_entry(module, function);
   if (symbol < module.imports().size()) return write_import(module.imports()[symbol], function);

@@ -177,6 +177,11 @@ int main(int argc, char **argv) {
     assert call(kernel).stdout == b"10\n"
 
 
+def test_it_may_have_a_thousand_globals(call, tmp_path):
+    many = "".join(f"(global (mut i64) (i64.const {7 * i}))" for i in range(1000))
+    assert call(from_text(tmp_path, starting("(call $exit (i32.wrap_i64 (global.get 999)))", many))).stdout == b"6993\n"
+
+
 def test_a_name_that_was_not_attached_is_an_error(call, tmp_path):
     assert "no kernel named k is attached" in message_of(call(from_text(tmp_path, starting(""), "other")))
 

@@ -73,6 +73,10 @@ endfunction()
 
 scripted_tests(churn PARTS 3)
 scripted_tests(delivery LABELS quick targets)
+scripted_tests(kernel_call SOURCES mix.wasm PARTS 2)
+add_custom_command(OUTPUT mix.wasm COMMAND wat2wasm ${CMAKE_CURRENT_SOURCE_DIR}/kernels/mix.wat -o mix.wasm
+                   DEPENDS kernels/mix.wat)
+target_compile_definitions(kernel_call_test PRIVATE LAZULI_KERNEL="${CMAKE_CURRENT_BINARY_DIR}/mix.wasm")
 scripted_tests(laziness LABELS quick targets)
 scripted_tests(lone_node LABELS quick targets)
 scripted_tests(memo SOURCES numbers_test.cc overruns_test.cc PARTS 2 LABELS quick targets)
