@@ -97,6 +97,7 @@ struct JobOptions {
   double seconds = 0;
   double cpu_seconds = 0;
   double snapshot_seconds = 0;
+  int priority = 0;
 };
 
 // After a submission: says so if its key named an earlier job. If `quiet`, only if that has no result.

@@ -91,6 +91,8 @@ std::string rows_text(const store::RowCounts& rows) {
 std::string progress_of(const store::JobStatus& status) {
   const store::Progress& progress = status.progress();
   if (status.has_rows() && status.state() == store::RUNNING) return rows_text(status.rows());
+  if (status.state() == store::HELD)
+    return status.has_rows() ? "held, with " + rows_text(status.rows()) : "held, until it is released";
   if (status.state() != store::RUNNING) {
     if (progress.awaits_nodes()) return "queued, out of memory until the nodes that are away return";
     if (progress.jobs_ahead() == 0) return "queued, until a node has room";
@@ -189,6 +191,7 @@ Json status_json(const store::JobStatus& status) {
           {"user", status.user()},
           {"key", text_or_null(status.key())},
           {"label", text_or_null(status.label())},
+          {"priority", status.priority()},
           {"state", store::state_name(status.state())},
           {"root", text_or_null(status.root())},
           {"error", text_or_null(status.error())},
@@ -230,6 +233,7 @@ Table status_table(const store::JobStatus& status) {
              {"submitted", format_date(status.submitted_unix_ms())},
              {"state", std::string(store::state_name(status.state()))}};
   if (!status.key().empty()) rows.push_back({"key", status.key()});
+  if (status.priority() != 0) rows.push_back({"priority", std::to_string(status.priority())});
   if (!status.label().empty()) rows.push_back({"label", status.label()});
   if (!store::is_finished(status.state())) rows.push_back({"progress", progress_of(status)});
   if (store::is_finished(status.state()) && status.has_rows())
@@ -256,7 +260,17 @@ Table status_table(const store::JobStatus& status) {
 
 Table users_table(const std::vector<store::User>& users) {
   Table rows{{"USER", "CREDENTIAL"}};
-  for (const store::User& user : users) rows.push_back({user.name(), user.revoked() ? "revoked" : "valid"});
+  const bool has_allowances = std::ranges::any_of(users, &store::User::has_allowance);
+  if (has_allowances) rows[0].insert(rows[0].end(), {"WEIGHT", "QUOTA"});
+  for (const store::User& user : users) {
+    rows.push_back({user.name(), user.revoked() ? "revoked" : user.serial() == 0 ? "none" : "valid"});
+    if (!has_allowances) continue;
+    const store::Allowance& allowed = user.allowance();
+    std::string weight = fmt::format("{:g}", allowed.has_weight() ? allowed.weight() : 1);
+    if (allowed.until_unix_ms() != 0) weight += " until " + format_date(allowed.until_unix_ms());
+    rows.back().insert(rows.back().end(),
+                       {weight, allowed.has_quota_bytes() ? format_bytes(allowed.quota_bytes()) : "-"});
+  }
   return rows;
 }
 

@@ -1,4 +1,4 @@
-// lazuli submit, result, watch, status, jobs, cancel, trace, delete, prune
+// lazuli submit, result, watch, status, jobs, cancel, hold, release, trace, delete, prune
 #include <absl/strings/ascii.h>
 #include <algorithm>
 #include <climits>
@@ -104,6 +104,13 @@ void status(store::Client& client, const Hash& job, const Query& query) {
 void cancel(store::Client& client, const Hash& job, const Query& /*query*/) {
   const store::JobState state = client.cancel(job).state();
   if (state != store::CANCELLED)
+    tell("Job {} had finished: it is {}.\n", job.hex(), store::state_name(state));
+}
+
+template <bool kIsHeld>
+void hold(store::Client& client, const Hash& job, const Query& /*query*/) {
+  const store::JobState state = client.hold(job, kIsHeld).state();
+  if (store::is_finished(state))
     tell("Job {} had finished: it is {}.\n", job.hex(), store::state_name(state));
 }
 
@@ -270,6 +277,12 @@ void add_job_commands(CLI::App& app, const Arguments& arguments) {
 
   about(Jobs::kSeveral, app, "cancel", "Stop jobs",
         "  lazuli cancel $job\n  lazuli cancel $(lazuli jobs --ids --state queued)", cancel);
+
+  about(Jobs::kSeveral, app, "hold",
+        "Set jobs aside. They keep their ids and progress, and use no cores or memory",
+        "  lazuli hold $sweep", hold<true>);
+  about(Jobs::kSeveral, app, "release", "Let held jobs go on",
+        "  lazuli release $(lazuli jobs --ids --state held)", hold<false>);
 
   const auto tracing = about(Jobs::kOne, app, "trace", "Write a job's timeline so far, for Perfetto",
                              "  lazuli trace $job > job.json", trace);

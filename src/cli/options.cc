@@ -185,6 +185,11 @@ void JobOptions::add_to(CLI::App& parser) {
       ->type_name("SECONDS")
       ->check(number_between(0.001, 1e9))
       ->take_last();
+  parser
+      .add_option("--priority", priority,
+                  "Among your jobs, a higher one runs first, and takes cores from the others")
+      ->type_name("N")
+      ->take_last();
   parser.add_option("--user", user, "With the cluster key: whose job it is")->type_name("NAME");
 }
 
@@ -207,6 +212,7 @@ store::Submission JobOptions::submission(const Arguments& arguments) const {
   }
   if (rows_file) submission.rows = read_rows(*rows_file);
   submission.data = program.data_versions();
+  submission.limits.set_priority(priority);
   submission.limits.set_memory_bytes(memory_bytes);
   submission.limits.set_seconds(seconds);
   submission.limits.set_cpu_seconds(cpu_seconds);

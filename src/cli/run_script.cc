@@ -42,6 +42,7 @@ std::string options_of(const store::JobRecord& job) {
   if (limits.cpu_seconds() > 0) options += fmt::format(" --cpu-limit {}", limits.cpu_seconds());
   if (limits.snapshot_seconds() > 0)
     options += fmt::format(" --snapshot-every {}", limits.snapshot_seconds());
+  if (limits.priority() != 0) options += fmt::format(" --priority={}", limits.priority());
   if (!job.label().empty()) options += " " + shell_word("--label=" + job.label());
   return options;
 }

@@ -26,7 +26,7 @@ Copy::Copy(const Context& context, RunId run, wire::Start start, size_t most_res
   start.set_nodes(1);
   start.set_has_peers(false);
   start.set_room_bytes(room_bytes_);
-  context.cores.add(key_, spec_.user());
+  context.cores.add(key_, spec_.user(), spec_.limits().priority());
   worker_ =
       context.workshop.hire(relay_, Hash::from_bytes(spec_.job()).hex() + "'s copy", most_resident_bytes,
                             /*disk_bytes=*/0);

@@ -24,12 +24,15 @@ void CoreShares::Turns::add(Duration lost, double own_part) {
   of_other_users += lost - to_own;
 }
 
-void CoreShares::add(Key job, const std::string& user) {
-  // The credit of a new job is counted from what the others have had by now.
-  for (auto& [other, post] : posts_) bill(other, post);
-  if (!is_contended_) allot();
+void CoreShares::add(Key job, const std::string& user, int priority) {
+  // The credit of a new job is counted from what the others have had by now. While they compete, that is
+  // known.
+  if (!is_contended_) {
+    for (auto& [other, post] : posts_) bill(other, post);
+    allot();
+  }
   has_changed_ = true;
-  shares_.add(job, user);
+  shares_.add(job, user, priority);
   posts_[job] = {user};
 }
 

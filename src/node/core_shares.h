@@ -37,11 +37,12 @@ class CoreShares {
 
   explicit CoreShares(size_t cores) : shares_(cores), holders_(cores) {}
 
-  void add(Key job, const std::string& user);
+  void add(Key job, const std::string& user, int priority = 0);
   void remove(Key job);
   // Null for none. It must live until it is replaced.
   void set_worker(Key job, WorkerLink* worker);
   void set_breadth(Key job, double breadth) { shares_.set_breadth(job, breadth); }
+  void set_weights(std::map<std::string, double> weights) { shares_.set_weights(std::move(weights)); }
   // Since the last call.
   Turns take_turns(Key job);
 

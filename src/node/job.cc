@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "node/tally.h"
+#include "store/row_ids.h"
 #include "worker/seam.h"
 
 namespace lazuli::node {
@@ -27,6 +28,11 @@ size_t most_resident_bytes(const Settings& settings) {
   constexpr size_t kEvaluatorBytes = size_t{16} << 20;
   return kResidentPerLimit * settings.memory_limit_bytes + kFixedBytes +
          settings.evaluators * kEvaluatorBytes;
+}
+
+// Only the rows of one sweep may share a worker's process.
+std::string kin_of(const wire::Spec& spec) {
+  return std::string(store::submission_of(Hash::from_bytes(spec.job())).view()) + spec.blocks();
 }
 
 }  // namespace
@@ -57,7 +63,7 @@ Job::Job(const Context& context, RunId run, wire::Spec spec, sched::Roster roste
       tree_(context.transport, run, spec_, std::move(roster), start),
       root_of_(tree_.is_root() ? std::optional(Hash::from_bytes(spec_.job())) : std::nullopt),
       last_tally_(context.clock.read(start)) {
-  context.cores.add(run, spec_.user());
+  context.cores.add(run, spec_.user(), spec_.limits().priority());
 }
 
 Job::~Job() {
@@ -288,10 +294,14 @@ void Job::load(Time now) {
       static_cast<double>(context_.blocks.counters(run_).store_requests);
   own_counters_["max_seconds_to_code"] = seconds(context_.clock.read(now) - tree_.start());
   phase_ = Phase::kRunning;
-  worker_ = context_.workshop.hire(
-      relay_, Hash::from_bytes(spec_.job()).hex(), most_resident_bytes(context_.settings),
-      disk_allowance(spec_.limits().memory_bytes(), context_.settings.memory_limit_bytes,
-                     context_.settings.disk_bytes));
+  const std::string name = Hash::from_bytes(spec_.job()).hex();
+  if (root_of_ && store::is_row(*root_of_))
+    worker_ = context_.workshop.hire_again(kin_of(spec_), relay_, name);
+  if (!worker_)
+    worker_ = context_.workshop.hire(
+        relay_, name, most_resident_bytes(context_.settings),
+        disk_allowance(spec_.limits().memory_bytes(), context_.settings.memory_limit_bytes,
+                       context_.settings.disk_bytes));
   context_.cores.set_worker(run_, worker_.get());
   order(start_order(room_bytes_ = context_.room_bytes(run_)), now);
   gathering_.loading().begin(now);
@@ -311,7 +321,8 @@ wire::Order Job::start_order(size_t room_bytes) const {
   start.set_nodes(tree_.roster().size());
   start.set_has_peers(context_.members.all().size() > 1);
   start.set_room_bytes(room_bytes);
-  start.set_code(context_.blocks.packed(run_));
+  if (!worker_->has_code()) start.set_code(context_.blocks.packed(run_));
+  start.set_is_brief(root_of_ && context_.store.is_in_batch(*root_of_));
   start.set_name(settings.name);
   start.set_evaluators(settings.evaluators);
   start.set_memory_limit_bytes(settings.memory_limit_bytes);
@@ -466,7 +477,14 @@ void Job::take_count(wire::Notice::Counted& counted, Time now) {
   note_turns(lately);
   if (counted.is_last() && is_running() && !gathering_.loading().has_failed())
     throw Error("it stopped without a reason");
-  if (counted.is_last()) dismiss_worker();
+  if (counted.is_last()) {
+    if (counted.is_reusable() && root_of_ && store::is_row(*root_of_) && !tree_.has_spread() &&
+        !has_been_large_ && !spec_.has_restore()) {
+      context_.cores.set_worker(run_, nullptr);
+      context_.workshop.put_by(std::move(worker_), kin_of(spec_));
+    }
+    dismiss_worker();
+  }
   if (std::exchange(is_counting_, false)) on_counted(now);
 }
 

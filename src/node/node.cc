@@ -134,14 +134,23 @@ void Node::on_members(std::span<const net::Peer> /*joined*/, std::span<const net
   for (const auto& [id, root] : roots_) root->on_members(store_.members(), now);
 }
 
+// A sweep's rows all have the same.
+std::shared_ptr<const code::Executable> Node::parse_executable(const std::string& bytes) {
+  if (!last_executable_ || bytes != last_executables_bytes_) {
+    last_executable_ = std::make_shared<const code::Executable>(code::Executable::parse(bytes));
+    last_executables_bytes_ = bytes;
+  }
+  return last_executable_;
+}
+
 void Node::run_root(const store::RootOrder& order, Time now) {
   const Hash id = Hash::from_bytes(order.job());
-  spdlog::info("starting job {}, attempt {}", id.hex(), order.attempt());
+  spdlog::log(store_.is_in_batch(id) ? spdlog::level::debug : spdlog::level::info,
+              "starting job {}, attempt {}", id.hex(), order.attempt());
   make_way(order.job(), order.attempt(), now);
   const RunId run = make_run_id(id, order.attempt(), transport_.self(), now);
   try {
-    auto root =
-        std::make_unique<RootJob>(context_, run, order, code::Executable::parse(order.executable()), now);
+    auto root = std::make_unique<RootJob>(context_, run, order, parse_executable(order.executable()), now);
     roots_[id] = root.get();
     add(run, std::move(root));
     cores_.set_breadth(run, order.user_breadth());

@@ -56,8 +56,10 @@ class Node : public net::Process, private store::NodeLink::Listener {
   void on_trace_wanted(const Hash& job, Time now) override;
   [[nodiscard]] store::NodeUse use() const override;
   void on_user_breadth(const Hash& job, double breadth) override;
+  void on_weights(const store::Weights& weights) override { cores_.set_weights(weights); }
   void on_result_room(const Hash& job, Time now) override;
 
+  std::shared_ptr<const code::Executable> parse_executable(const std::string& bytes);
   void on_unknown_run(RunId run, net::Message message, Time now);
   [[nodiscard]] bool has_ended_everywhere(RunId run) const;
   void join(RunId run, const net::Peer& parent, const wire::Control& control, sched::Roster roster, Time now);
@@ -88,6 +90,8 @@ class Node : public net::Process, private store::NodeLink::Listener {
   absl::flat_hash_set<RunId> left_;  // Runs that this node will not join again.
   std::deque<RunId> ended_;          // Those of left_ that can be forgotten in time, oldest first.
   std::deque<std::pair<RunId, net::Message>> early_;  // From thieves that heard of a run first.
+  std::shared_ptr<const code::Executable> last_executable_;
+  std::string last_executables_bytes_;
   store::Crash last_crash_;
   Duration busy_in_ended_jobs_{};
   bool has_joined_ = false;

@@ -79,10 +79,10 @@ bool ask_for_leaner_run(const wire::Spec& spec, wire::Tally& tally) {
 }  // namespace
 
 RootJob::RootJob(const Context& context, RunId run, const store::RootOrder& order,
-                 code::Executable executable, Time now)
-    : Job(context, run, make_spec(order, executable), first_roster(context, order), now),
+                 std::shared_ptr<const code::Executable> executable, Time now)
+    : Job(context, run, make_spec(order, *executable), first_roster(context, order), now),
       job_(Hash::from_bytes(order.job())),
-      executable_(std::move(executable)),
+      shared_executable_(std::move(executable)),
       largest_node_bytes_(order.largest_node_bytes()),
       usual_(order.usual()),
       waits_for_nodes_(order.waits_for_nodes()),

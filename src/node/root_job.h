@@ -18,8 +18,8 @@ namespace lazuli::node {
 class RootJob : public Job {
  public:
   // The executable has only the names of its blocks.
-  RootJob(const Context& context, RunId run, const store::RootOrder& order, code::Executable executable,
-          Time now);
+  RootJob(const Context& context, RunId run, const store::RootOrder& order,
+          std::shared_ptr<const code::Executable> executable, Time now);
 
   Time serve(Time& now) override;
   void drain(Time now) override;
@@ -73,7 +73,8 @@ class RootJob : public Job {
   wire::Tally total(Time now);
 
   Hash job_;
-  code::Executable executable_;
+  const std::shared_ptr<const code::Executable> shared_executable_;
+  const code::Executable& executable_ = *shared_executable_;
 
   uint64_t largest_node_bytes_;
   // These four are for Note [Nodes that are away].

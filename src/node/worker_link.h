@@ -57,6 +57,9 @@ class WorkerLink {
   // Has the system stop it and its children, or let them go on.
   virtual void set_suspended(bool /*is_suspended*/) {}
 
+  // Whether it has run another row, and so needs no code.
+  [[nodiscard]] virtual bool has_code() const { return false; }
+
   // For tests. Null unless it runs in this process.
   virtual worker::Evaluation* evaluation() { return nullptr; }
 };
@@ -69,6 +72,13 @@ class Workshop {
   // allowance: see base/disk.h.
   virtual std::unique_ptr<WorkerLink> hire(Relay& relay, std::string name, size_t most_bytes,
                                            size_t disk_bytes) = 0;
+  // To start and end a process takes longer than a short row does. So a worker that has given its last count
+  // may wait a moment for a run of the same `kin`: another row of its sweep. The second may give null.
+  virtual void put_by(std::unique_ptr<WorkerLink> /*worker*/, const std::string& /*kin*/) {}
+  virtual std::unique_ptr<WorkerLink> hire_again(const std::string& /*kin*/, Relay& /*relay*/,
+                                                 const std::string& /*name*/) {
+    return nullptr;
+  }
   // Called before the workers are served.
   virtual void poll() {}
 };

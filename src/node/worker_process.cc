@@ -24,6 +24,8 @@ constexpr Duration kLeastTimeToGrow = 5ms;
 constexpr Duration kLongestSearchInterval = 2s;
 // A worker that has used so much without giving its counters is counted by its node.
 constexpr Duration kMostUntoldTime = 2s;
+// Whatever a run leaves behind in the process cannot then add up to much.
+constexpr size_t kMostRuns = 1000;
 constexpr size_t kLogLineBytes = 4096;
 // Unless the node's log is for debugging.
 constexpr size_t kMostLoggedBytes = size_t{1} << 20;
@@ -43,7 +45,7 @@ Death death_by_refusal() { return {Death::Kind::kRefusedMemory, "was refused add
 WorkerProcess::WorkerProcess(WorkerProcesses& shop, Relay& relay, std::string name, size_t most_bytes,
                              size_t disk_bytes)
     : shop_(shop),
-      relay_(relay),
+      relay_(&relay),
       name_(std::move(name)),
       most_bytes_(most_bytes),
       disk_(Disk::make_file(shop.disk_folder_, disk_bytes)),
@@ -68,6 +70,21 @@ WorkerProcess::~WorkerProcess() {
   close_gate();
   shop_.workers_.erase(ticket_);
   shop_.zygote_.end(ticket_);
+}
+
+bool WorkerProcess::turn_to(Relay& relay, const std::string& name) {
+  // One that has forked may have children.
+  if (death_ || last_news_ || !group_ || forked_at_ || is_suspended_ || !notices_.empty() ||
+      ++runs_ > kMostRuns)
+    return false;
+  relay_ = &relay;
+  name_ = name;
+  earlier_time_ = group_->processor_time();
+  last_count_.Clear();
+  own_count_.reset();
+  count_asked_at_ = kNever;
+  told_time_ = measured_at_ = {};
+  return true;
 }
 
 void WorkerProcess::on_news(Zygote::News news) {
@@ -140,7 +157,7 @@ void WorkerProcess::end_for_want_of_memory() {
 }
 
 void WorkerProcess::order(const wire::Order& order, Time now) {
-  if (order.has_start()) {
+  if (order.has_start() && !has_code()) {
     ticket_ = shop_.zygote_.start(std::exchange(memory_, {}), bell_, std::exchange(log_end_, {}),
                                   std::exchange(disk_, {}));
     evaluators_ = order.start().evaluators();
@@ -161,7 +178,7 @@ void WorkerProcess::deliver(net::Message message, Time /*now*/) {
 void WorkerProcess::post(Letter::Kind kind, const net::Peer& peer, net::Channel channel, std::string bytes) {
   Letter letter = Letter::about(kind, peer);
   letter.label.channel = channel;
-  letter.label.estimate = relay_.estimate(peer);
+  letter.label.estimate = relay_->estimate(peer);
   letter.body = std::move(bytes);
   writer_.post(std::move(letter));
 }
@@ -180,7 +197,7 @@ Time WorkerProcess::serve(Time& now) {
   if (resident_bytes_ + letter_bytes() > most_bytes_)
     condemn(fmt::format("took more than {} MB of memory", most_bytes_ / 1'000'000));
   if (!death_) death_ = last_news_;
-  return relay_.is_congested() ? now + kCongestionInterval : next_look_;
+  return relay_->is_congested() ? now + kCongestionInterval : next_look_;
 }
 
 void WorkerProcess::exchange() {
@@ -188,7 +205,7 @@ void WorkerProcess::exchange() {
   shared_.head().node_processor.store(sched_getcpu(), std::memory_order_relaxed);
   if (shared_.head().has_rung_node != 0) shared_.head().has_rung_node = 0;
   reader_.look();
-  while (!relay_.is_congested()) {
+  while (!relay_->is_congested()) {
     std::optional<Letter> letter = reader_.take();
     if (!letter) break;
     receive(std::move(*letter));
@@ -203,11 +220,11 @@ void WorkerProcess::receive(Letter letter) {
       return notices_.push_back(std::move(letter.body));
     case Letter::Kind::kMessage:
       shop_.escort_.on_message(shared_.head().loop_processor, letter.body.size());
-      return relay_.send(letter.peer(), letter.label.channel, std::move(letter.body), letter.label.priority);
+      return relay_->send(letter.peer(), letter.label.channel, std::move(letter.body), letter.label.priority);
     case Letter::Kind::kWatch:
-      return relay_.watch(letter.peer());
+      return relay_->watch(letter.peer());
     case Letter::Kind::kUnwatch:
-      return relay_.unwatch(letter.peer());
+      return relay_->unwatch(letter.peer());
     case Letter::Kind::kEstimate:
       throw Error("it sent an estimate");
   }
@@ -311,7 +328,9 @@ void WorkerProcess::set_suspended(bool is_suspended) {
 
 size_t WorkerProcess::resident_bytes() const { return pid_ == 0 ? 0 : lazuli::resident_bytes(pid_); }
 
-Duration WorkerProcess::processor_time() const { return group_ ? group_->processor_time() : Duration{}; }
+Duration WorkerProcess::processor_time() const {
+  return group_ ? group_->processor_time() - earlier_time_ : Duration{};
+}
 
 void WorkerProcess::read_log() {
   std::array<char, 16 * kLogLineBytes> buffer;

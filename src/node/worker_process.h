@@ -34,6 +34,9 @@ class WorkerProcess : public WorkerLink {
   [[nodiscard]] Duration processor_time() const override;
   [[nodiscard]] Footprint footprint() const override { return {resident_bytes_, childrens_bytes_}; }
   void set_suspended(bool is_suspended) override;
+  [[nodiscard]] bool has_code() const override { return runs_ > 1; }
+  // Makes it another run's, after its last count. Returns false if it is not fit for that.
+  bool turn_to(Relay& relay, const std::string& name);
   [[nodiscard]] size_t resident_bytes() const;
   // Of the node's own memory.
   [[nodiscard]] size_t letter_bytes() const { return writer_.backlog_bytes() + reader_.held_bytes(); }
@@ -62,7 +65,7 @@ class WorkerProcess : public WorkerLink {
   [[nodiscard]] Death death_by(int signal) const;
 
   WorkerProcesses& shop_;
-  Relay& relay_;
+  Relay* relay_;
   std::string name_;
   size_t most_bytes_;
   // These three are here until the zygote has them.
@@ -81,6 +84,8 @@ class WorkerProcess : public WorkerLink {
   pid_t pid_ = 0;
   std::optional<ProcessGroup> group_;
   size_t evaluators_ = 0;
+  size_t runs_ = 1;
+  Duration earlier_time_{};  // The processor time of those before this one.
   std::optional<CloneGate> gate_;
   std::optional<Time> forked_at_;  // When it last did.
   Time next_search_ = kNever;      // For its children.

@@ -13,6 +13,9 @@
 namespace lazuli::node {
 namespace {
 
+// Long enough for the store to save one batch and order the next.
+constexpr Duration kLongestIdleness = 200ms;
+
 // Stands in for a worker for which the system had no room.
 class Unborn : public WorkerLink {
  public:
@@ -56,6 +59,21 @@ std::unique_ptr<WorkerLink> WorkerProcesses::hire(Relay& relay, std::string name
   }
 }
 
+void WorkerProcesses::put_by(std::unique_ptr<WorkerLink> worker, const std::string& kin) {
+  idle_.push_back({std::move(worker), kin, now() + kLongestIdleness});
+}
+
+std::unique_ptr<WorkerLink> WorkerProcesses::hire_again(const std::string& kin, Relay& relay,
+                                                        const std::string& name) {
+  for (size_t place = idle_.size(); place-- > 0;) {
+    if (idle_[place].kin != kin) continue;
+    std::unique_ptr<WorkerLink> worker = std::move(idle_[place].worker);
+    idle_.erase(idle_.begin() + static_cast<ptrdiff_t>(place));
+    if (dynamic_cast<WorkerProcess&>(*worker).turn_to(relay, name)) return worker;
+  }
+  return nullptr;
+}
+
 size_t WorkerProcesses::resident_bytes() const {
   size_t bytes = 0;
   for (const auto& [ticket, worker] : workers_) bytes += worker->resident_bytes();
@@ -77,6 +95,7 @@ void WorkerProcesses::look_after_reserve() {
 }
 
 void WorkerProcesses::poll() {
+  while (!idle_.empty() && (lacks_memory_ || idle_.front().until <= now())) idle_.pop_front();
   look_after_reserve();
   std::array<epoll_event, 64> buffer;
   bool has_news = zygote_.holds_news();

@@ -1,6 +1,7 @@
 // Workers that are confined processes. One thread.
 #pragma once
 
+#include <deque>
 #include <filesystem>
 #include <map>
 #include <memory>
@@ -22,6 +23,9 @@ class WorkerProcesses : public Workshop {
 
   std::unique_ptr<WorkerLink> hire(Relay& relay, std::string name, size_t most_bytes,
                                    size_t disk_bytes) override;
+  void put_by(std::unique_ptr<WorkerLink> worker, const std::string& kin) override;
+  std::unique_ptr<WorkerLink> hire_again(const std::string& kin, Relay& relay,
+                                         const std::string& name) override;
   void poll() override;
 
   [[nodiscard]] size_t resident_bytes() const;
@@ -30,6 +34,12 @@ class WorkerProcesses : public Workshop {
 
  private:
   friend class WorkerProcess;
+
+  struct Idle {
+    std::unique_ptr<WorkerLink> worker;
+    std::string kin;
+    Time until;
+  };
 
   void look_after_reserve();
 
@@ -42,6 +52,7 @@ class WorkerProcesses : public Workshop {
   net::Poller poller_;
   net::Poller gates_;
   std::map<Zygote::Ticket, WorkerProcess*> workers_;
+  std::deque<Idle> idle_;  // The oldest first.
   bool lacks_memory_ = false;
   Time next_complaint_;  // Of that.
 };

@@ -13,8 +13,10 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <utility>
 
 #include "base/time.h"
+#include "store/job.pb.h"
 #include "store/limits.h"
 
 namespace lazuli::store {
@@ -26,5 +28,14 @@ inline constexpr uint64_t kLastAttemptOfFollower = kReplicas;
 
 // It names the same replica as the carrier's.
 inline uint64_t attempt_of_follower(uint64_t carriers) { return (carriers - 1) % kReplicas + 1; }
+
+// A million rows would otherwise keep a gigabyte of counters. The queue and `usage` read those that stay.
+inline void slim(Stats& stats) {
+  stats.clear_profile();
+  stats.clear_notes();
+  for (const auto& [name, value] : std::exchange(*stats.mutable_more(), {})) {
+    if (name == "processor_seconds" || name == "max_node_live_bytes") (*stats.mutable_more())[name] = value;
+  }
+}
 
 }  // namespace lazuli::store

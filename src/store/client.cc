@@ -19,7 +19,8 @@ Hash random_hash() { return Hash{net::Credential::generate().key}; }
 }  // namespace
 
 std::string_view state_name(JobState state) {
-  constexpr std::array<std::string_view, 5> kNames = {"queued", "running", "saved", "failed", "cancelled"};
+  constexpr std::array<std::string_view, 6> kNames = {"queued", "running",   "saved",
+                                                      "failed", "cancelled", "held"};
   return kNames.at(state);
 }
 
@@ -189,6 +190,13 @@ JobList Client::list(const JobFilter& filter) { return impl_->run(impl_->session
 
 JobStatus Client::cancel(const Hash& job) { return impl_->run(impl_->session().cancel(job)); }
 
+JobStatus Client::hold(const Hash& job, bool is_held) {
+  Request request;
+  request.mutable_hold()->set_job(bytes_of(job));
+  request.mutable_hold()->set_is_held(is_held);
+  return impl_->ask(request).jobs(0);
+}
+
 std::string Client::trace(const Hash& job) { return impl_->run(impl_->session().trace(job)); }
 
 void Client::remove(const Hash& job) { impl_->run(impl_->session().remove(job)); }
@@ -229,6 +237,12 @@ net::Identity Client::add_user(const std::string& name) {
 void Client::revoke_user(const std::string& name) {
   Request request;
   request.mutable_revoke_user()->set_name(name);
+  impl_->ask(request);
+}
+
+void Client::set_allowance(const SetAllowance& change) {
+  Request request;
+  *request.mutable_set_allowance() = change;
   impl_->ask(request);
 }
 

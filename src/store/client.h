@@ -65,7 +65,7 @@ struct JobList {
   bool has_forgotten_keys = false;  // Further ones may have had it.
 };
 
-// "queued", "running", "saved", "failed" or "cancelled".
+// "queued", "running", "saved", "failed", "cancelled" or "held".
 std::string_view state_name(JobState state);
 
 // "error", "time", "cpu", "memory", "quota" or "cluster". Empty unless the job has failed.
@@ -113,6 +113,8 @@ class Client {
   JobList list(const JobFilter& filter = {});
   // Returns the job's final status, which is not CANCELLED if it finished first.
   JobStatus cancel(const Hash& job);
+  // Holds or releases it, and returns its status.
+  JobStatus hold(const Hash& job, bool is_held);
   // The timeline so far, as its root wrote it.
   std::string trace(const Hash& job);
 
@@ -152,6 +154,7 @@ class Client {
   // earlier credential of that name.
   net::Identity add_user(const std::string& name);
   void revoke_user(const std::string& name);
+  void set_allowance(const SetAllowance& change);
   std::vector<User> users();
   // Ends the warning that results may be lost, and admits the users again.
   void accept_loss();

@@ -34,6 +34,10 @@ inline constexpr double kSubmissionBurst = 1000;
 inline constexpr size_t kMaxUnfinishedJobs = 1000;
 inline constexpr size_t kCompilationsForEachUser = 2;  // At once. Further ones wait.
 
+// Of a user's share of the cores, against 1 for others.
+inline constexpr double kLeastWeight = 0.01;
+inline constexpr double kMostWeight = 1000;
+
 // Each takes 12 GiB of the 128 TiB of a node's addresses, and some of the kernel's mappings. Further ones
 // wait.
 inline constexpr size_t kMaxJobsOnNode = 3000;

@@ -95,8 +95,9 @@ Task<bool> Membership::serves(size_t replica) {
   co_return !failed(co_await rpc_.call(net::Peer::any_at(replicas_[replica]), ping, kLookInterval));
 }
 
-void Membership::on_changes(const net::Peer& from, const MemberChanges& changes) {
-  if (from.address != replica_.address || state_ == State::kLost || !(has_list_ || changes.whole())) return;
+bool Membership::on_changes(const net::Peer& from, const MemberChanges& changes) {
+  if (from.address != replica_.address || state_ == State::kLost || !(has_list_ || changes.whole()))
+    return false;
   // Only now, so that this node is never on no list.
   for (const net::Peer& other : std::exchange(asked_, {replica_})) {
     if (other != replica_) send_leave(other);
@@ -112,6 +113,7 @@ void Membership::on_changes(const net::Peer& from, const MemberChanges& changes)
   const Nodes left = without(members_, members);
   members_ = std::move(members);
   if (!joined.empty() || !left.empty()) changed_(joined, left);
+  return true;
 }
 
 void Membership::on_peer_lost(const net::Peer& peer) {

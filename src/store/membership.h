@@ -30,7 +30,8 @@ class Membership {
   [[nodiscard]] const std::vector<net::Peer>& members() const { return members_; }
   // Whether the list comes from a replica that is in touch with this node and with a peer.
   [[nodiscard]] bool is_current() const { return state_ == State::kJoined; }
-  void on_changes(const net::Peer& from, const MemberChanges& changes);
+  // Returns whether they are from the replica that it heeds.
+  bool on_changes(const net::Peer& from, const MemberChanges& changes);
   void on_peer_lost(const net::Peer& peer);
   void leave();
 

@@ -40,7 +40,9 @@ void NodeLink::Impl::on_request(const Incoming& incoming) {
   const Request& request = incoming.request;
   Reply reply;
   if (request.has_member_changes()) {
-    membership_.on_changes(incoming.from, request.member_changes());
+    const MemberChanges& changes = request.member_changes();
+    if (membership_.on_changes(incoming.from, changes))
+      listener_.on_weights({changes.weights().begin(), changes.weights().end()});
   } else if (request.has_run_root()) {
     // Answered first, so that the replica knows of the start even if the job then kills this node.
     reply.set_running(!leaving_);
@@ -544,6 +546,11 @@ void NodeLink::if_snapshots_are_unused(const Hash& job, std::function<void()> ac
 }
 
 bool NodeLink::saving() const { return impl_->deliveries_ > 0 || !impl_->ended_.empty(); }
+
+bool NodeLink::is_in_batch(const Hash& job) const {
+  const Impl::RootPointer root = impl_->running(job);
+  return root && root->batch;
+}
 
 bool NodeLink::is_awaited(const Hash& job) const { return impl_->is_awaited(job); }
 

@@ -29,6 +29,7 @@
 #include "store/job.pb.h"
 #include "store/limits.h"
 #include "store/snapshot.pb.h"
+#include "store/weights.h"
 
 namespace lazuli::store {
 
@@ -66,7 +67,8 @@ class NodeLink {
     [[nodiscard]] virtual NodeUse use() const = 0;
     // RootOrder::user_breadth has changed.
     virtual void on_user_breadth(const Hash& /*job*/, double /*breadth*/) {}
-    // The job is about to be cancelled. The store waits until Progress::parting_seconds is 0.
+    virtual void on_weights(const Weights& /*weights*/) {}
+    // The job is about to be cancelled, or held. The store waits until Progress::parting_seconds is 0.
     virtual void on_snapshot_wanted(const Hash& /*job*/) {}
     // result_has_room has become true again.
     virtual void on_result_room(const Hash& job, Time now) = 0;
@@ -124,6 +126,9 @@ class NodeLink {
   // Whether any outcome or remains are still on their way. Wait a little for this before exiting.
   [[nodiscard]] bool saving() const;
 
+  // Whether the job's timeline and most of its counters would be dropped, if it ended now: see Note
+  // [Batches].
+  [[nodiscard]] bool is_in_batch(const Hash& job) const;
   // Whether the store is late with code or input for the job.
   [[nodiscard]] bool is_awaited(const Hash& job) const;
   // While the result lives, the job waits for the answer to a request that another job has made.

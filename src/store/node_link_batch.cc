@@ -11,15 +11,6 @@ namespace {
 // A batch ends once its outcomes have this much.
 constexpr size_t kMostBatchBytes = 4 * kChunkBytes;
 
-// A million rows would otherwise keep a gigabyte of counters. The queue and `usage` read those that stay.
-void slim(Stats& stats) {
-  stats.clear_profile();
-  stats.clear_notes();
-  for (const auto& [name, value] : std::exchange(*stats.mutable_more(), {})) {
-    if (name == "processor_seconds" || name == "max_node_live_bytes") (*stats.mutable_more())[name] = value;
-  }
-}
-
 // Makes the carrier's order that of each follower in turn.
 class FollowerOrders {
  public:

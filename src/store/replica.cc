@@ -23,6 +23,7 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
       ledger_(disk, settings.cluster, executor_, random_, settings.broken,
               [this](const Record& record) {
                 dispatcher_.on_stored(record);
+                allowances_.on_stored(record);
                 shares_.on_stored();
                 index_.on_stored();
                 snapshots_.on_stored(record);
@@ -42,13 +43,13 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
       merger_(rpc_, peers_, vetting_, ledger_, epochs_, loss_alarm_, settings.broken,
               [this](const Record& record) { dispatcher_.on_left_out(record); }),
       quorum_(rpc_, peers_, vetting_, ledger_, merger_, settings.broken),
-      shares_(executor_, ledger_, merger_),
       roster_(rpc_, peers_, ledger_),
+      shares_(executor_, ledger_, merger_, allowances_),
       code_(rpc_, peers_, quorum_, compiler),
       dispatcher_(rpc_, peers_, ledger_, merger_, quorum_, roster_, code_),
       modules_(ledger_, merger_, quorum_, compiler),
       pushes_(ledger_, quorum_, {quorum_, executor_, random_}, code_, modules_, clock_),
-      users_(executor_, random_, ledger_, merger_, quorum_, dispatcher_, pushes_, data_),
+      users_(executor_, random_, ledger_, merger_, quorum_, dispatcher_, pushes_, data_, allowances_),
       submissions_(rpc_, peers_, ledger_, merger_, quorum_, {quorum_, executor_, random_}, code_, dispatcher_,
                    modules_, shares_, data_, clock_),
       jobs_(executor_, ledger_, merger_, quorum_, dispatcher_, shares_, witnesses_, index_) {}
@@ -187,6 +188,8 @@ Task<Reply> Replica::answer_user(const net::Peer& from, const net::Identity& ide
       co_return list_nodes();
     case Request::kCancel:
       co_return co_await jobs_.cancel(identity, Hash::from_bytes(request.cancel().job()));
+    case Request::kHold:
+      co_return co_await jobs_.hold(identity, request.hold(), random_());
     case Request::kGetTrace:
       co_return co_await jobs_.trace(identity, request.get_trace());
     case Request::kRemove: {
@@ -369,6 +372,8 @@ Task<Reply> Replica::answer_when_serving(Request& request) {
       co_return co_await users_.set_user(request.add_user(), false);
     case Request::kRevokeUser:
       co_return co_await users_.set_user(request.revoke_user(), true);
+    case Request::kSetAllowance:
+      co_return co_await users_.set_allowance(request.set_allowance());
     case Request::kListUsers:
       co_return co_await users_.list();
     case Request::kAcceptLoss:

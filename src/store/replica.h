@@ -74,9 +74,10 @@ class Replica : public net::Process {
   LossAlarm loss_alarm_;
   Merger merger_;
   Quorum quorum_;
+  Roster roster_;
+  Allowances allowances_{executor_, ledger_, roster_, clock_};
   DiskShares shares_;
   JobIndex index_{executor_, ledger_};
-  Roster roster_;
   WitnessService witnesses_{executor_, ledger_, quorum_, loss_alarm_};
   CodeService code_;
   Dispatcher dispatcher_;

@@ -49,9 +49,13 @@ std::string Session::fresh_name() {
 }
 
 Task<Reply> Session::ask(Request request) {
-  if (request.has_add_user() || request.has_revoke_user()) {
+  if (request.has_add_user() || request.has_revoke_user() || request.has_set_allowance() ||
+      request.has_hold()) {
     const uint64_t serial = (co_await caller_.call(request, kPatience)).next_number();
-    (request.has_add_user() ? request.mutable_add_user() : request.mutable_revoke_user())->set_serial(serial);
+    if (request.has_add_user()) request.mutable_add_user()->set_serial(serial);
+    if (request.has_revoke_user()) request.mutable_revoke_user()->set_serial(serial);
+    if (request.has_set_allowance()) request.mutable_set_allowance()->set_serial(serial);
+    if (request.has_hold()) request.mutable_hold()->set_serial(serial);
   }
   while (request.has_remove()) {
     if (const Reply reply = co_await caller_.call(request, kPatience); !reply.more()) co_return reply;

@@ -60,8 +60,8 @@ class Session : public net::Process {
   Task<Epoch> back_up(Table& table, Transact transact) {
     return copy_store(rpc_, caller_.replicas(), table, std::move(transact));
   }
-  // For the requests that need nothing but a reply. It takes a change of a user, or a deletion, through both
-  // of its steps.
+  // For the requests that need nothing but a reply. It takes a change of a user, a hold or a deletion,
+  // through both of its steps.
   Task<Reply> ask(Request request);
 
  private:

@@ -43,6 +43,7 @@ Task<Hash> Session::resume(Hash job, JobLimits limits, std::string key) {
   *commit.mutable_limits() = limits;
   commit.mutable_limits()->set_memory_bytes(old.limits().memory_bytes());
   commit.mutable_limits()->set_snapshot_seconds(old.limits().snapshot_seconds());
+  commit.mutable_limits()->set_priority(old.limits().priority());
   commit.set_user(old.user());
   commit.set_label(old.label());
   commit.set_unix_ms(date_() / 1ms);

@@ -112,7 +112,8 @@ class Loop : private Seam, private Cores::Host {
   }
   void tell(wire::Notice notice) override { writer_.post({.body = notice.SerializeAsString()}); }
 
-  bool summon_one() override { return threads_->summon_one(); }
+  // The loop is about to begin `main` itself, and a job without sparks then needs no other thread.
+  bool summon_one() override { return has_served_ && threads_->summon_one(); }
   void summon_all() override { threads_->summon_all(); }
   void summon_waiting() override { threads_->summon_waiting(); }
   void wake_loop() override { wake(); }
@@ -131,6 +132,7 @@ class Loop : private Seam, private Cores::Host {
     const Time next = worker_->serve(time);
     flush();
     const Time next_tick = cores_->tick(time);
+    if (!has_served_) has_served_ = true;
     if (cores_->next_work(time) <= time && run_slice(time)) return time;
     return std::min({next, next_tick, cores_->rest_loop(time)});
   }
@@ -144,7 +146,12 @@ class Loop : private Seam, private Cores::Host {
   }
 
   void obey(const wire::Order& order) {
-    if (worker_) return worker_->on_order(order, now());
+    if (!order.has_start()) return worker_->on_order(order, now());
+    // It may be the next row of a sweep.
+    threads_.reset();
+    worker_.reset();
+    shared_.grant.wanted = 0;
+    has_served_ = false;
     const wire::Start& start = order.start();
     self_ = net::Peer::from_bytes(start.self());
     cores_ = std::make_unique<Cores>(start.evaluators(), shared_.grant, static_cast<Cores::Host&>(*this));
@@ -190,6 +197,7 @@ class Loop : private Seam, private Cores::Host {
   absl::flat_hash_map<net::Peer, net::LinkEstimate> estimates_;
   net::ReplySpin spin_{kSpinTime};
   bool is_ticking_ = false;
+  std::atomic<bool> has_served_ = false;
   sched::RealClock clock_;
   std::unique_ptr<Cores> cores_;
   std::unique_ptr<Threads> threads_;

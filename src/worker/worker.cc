@@ -7,6 +7,7 @@
 
 #include "base/memory.h"
 #include "code/loader.h"
+#include "store/batch.h"
 #include "worker/packed_blocks.h"
 #include "worker/tally_limits.h"
 
@@ -57,6 +58,7 @@ Worker::Worker(Seam& node, sched::Clock& clock, Crew& crew, Disk& disk, const wi
       timeline_(Time(Duration(start.start_ns())), timeline_intervals(start.nodes() * start.evaluators()),
                 start.evaluators()),
       processor_time_at_last_count_(clock.process_time()) {
+  is_brief_ = start.is_brief();
   try {
     load_code(start.code());
     evaluation_ = std::make_unique<Evaluation>(context_, start.key_range(), start.spec(),
@@ -255,14 +257,21 @@ void Worker::tell_count(bool wants_timelines, bool is_last) {
   more["waiting_for_data_seconds"] = seconds(totals[Activity::kWaitingForData]);
   more["waiting_for_turn_seconds"] = seconds(totals[Activity::kWaitingForTurn]);
 
+  const std::optional<Ending> ending = is_last && evaluation_ ? evaluation_->ending() : std::nullopt;
+  const bool is_reusable =
+      ending && (ending->kind == Ending::Kind::kFinished || ending->kind == Ending::Kind::kProgramError);
+  const bool is_brief = std::exchange(is_brief_, false) && is_reusable;
+  if (is_brief) store::slim(stats);
+
   wire::Notice notice;
   wire::Notice::Counted& counted = *notice.mutable_counted();
   *counted.mutable_tally() = tally_;
-  if (wants_timelines) timeline_.encode(context_.settings.name, *counted.mutable_tally());
+  if (wants_timelines && !is_brief) timeline_.encode(context_.settings.name, *counted.mutable_tally());
   keep_to_limits(*counted.mutable_tally());
   counted.set_evaluated_ns(evaluated.count());
   counted.set_busy_ns(totals.busy().count());
   counted.set_is_last(is_last);
+  counted.set_is_reusable(is_reusable);
   context_.node.tell(std::move(notice));
 }
 

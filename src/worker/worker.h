@@ -55,6 +55,7 @@ class Worker {
   Timeline timeline_;
   std::unique_ptr<Evaluation> evaluation_;
   sched::Members members_;
+  bool is_brief_ = false;  // As in wire::Start, until its first count.
   bool is_stopped_ = false;
   bool is_draining_ = false;
   std::optional<bool> told_idle_;

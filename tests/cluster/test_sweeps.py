@@ -5,7 +5,7 @@ import json
 import subprocess
 
 import pytest
-from harness import LAZULI, wait_for
+from harness import LAZULI, wait_for, workers_of
 
 ROWS = """import Control.Parallel.Strategies
 import qualified Data.ByteString as B
@@ -143,6 +143,24 @@ def test_a_large_sweep_is_one_submission_and_outlives_a_node_and_a_replica(make_
     assert all(line["output"] == echo(line["row"]) for line in lines if line["state"] == "saved")
     cluster.ok("delete", sweep)
     assert cluster.ok("jobs", "--ids") == ""
+
+
+def test_rows_that_share_a_process_share_nothing_else(make_cluster, program, tmp_path):
+    cluster = make_cluster(1, "--log-level=debug")
+    source = program("""import System.Environment
+import Debug.Trace
+table :: [Int]
+table = trace "built" [1 .. 100000]
+{-# NOINLINE table #-}
+main = getArgs >>= \\[n] -> if read n `mod` 7 == 0 then error n else getContents >>= putStr >> print (table !! read n)
+""")
+    (tmp_path / "rows").write_text("".join(f"{row}\n" for row in range(1, 601)))
+    sweep = cluster.submit("--each", tmp_path / "rows", source, input=b"in ")
+    assert [line["output"] for line in lines_of(cluster, sweep, 1, "--wait")] == [
+        f"in {row + 1}\n" if row % 7 else None for row in range(1, 601)]
+    assert cluster.ok("log", f"{sweep}:400") == "built\n"
+    wait_for(lambda: not workers_of(cluster.members()["node0"]["pid"]), "the workers to end")
+    assert cluster.log("node0").count("kB at most") < 150
 
 
 def test_the_newest_jobs_are_listed_oldest_first(cluster, program):

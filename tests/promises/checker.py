@@ -29,7 +29,8 @@ WAITS_THAT_END = ("needs input from the store", "is set aside")
 SUBMITTING = ("submit", "run", "resume")
 ENDS = ("saved", "failed", "cancelled", "deleted")
 READING = ("result", "run", "watch")
-EXIT_CODES = {kind: {0, 1, REFUSED} for kind in ("result", "status", "cancel", "delete", "watch", "get")} | {
+EXIT_CODES = {kind: {0, 1, REFUSED} for kind in ("result", "status", "cancel", "delete", "watch", "get", "hold",
+                                                 "release")} | {
     "submit": {0, REFUSED, UNKNOWN}, "run": {0, 1, REFUSED, UNKNOWN}, "push": {0, REFUSED, UNKNOWN},
     "resume": {0, 1, REFUSED, UNKNOWN}, "jobs": {0, REFUSED}, "put": {0, REFUSED}, "data": {0, REFUSED}}
 # What `result`, `status` and the others mean by exit code 1. Any other message is the job's own error.
@@ -71,7 +72,7 @@ def is_cut(ends, troubles):
 
 
 def plain(state):
-    return "unfinished" if state in ("queued", "running") else state
+    return "unfinished" if state in ("queued", "running", "held") else state
 
 
 def state_shown(event):
@@ -232,9 +233,10 @@ def two_replicas_suffice(record):
 
 
 def no_repair_without_a_fault(record):
-    """A crowded machine can break a link by itself, which `peers_lost` shows."""
+    """A crowded machine can break a link by itself, which `peers_lost` shows. A job that is held starts again."""
     first_fault = min(record.of("fault"), key=lambda fault: fault.start, default=None)
-    for event in record.of("status"):
+    held = {event.key for event in record.of("hold")}
+    for event in [event for event in record.of("status") if event.key not in held]:
         if (not first_fault or before(event, first_fault)) and not event.counters.get("peers_lost"):
             for counter, most in (("repairs", 0), ("restarts", 0), ("rollbacks", 0), ("duplicate_evaluations", 0),
                                   ("standstills", 0), ("max_block_sends", MOST_BLOCK_SENDS)):
@@ -260,6 +262,18 @@ def cancellation_holds(record):
         for event, state in story.after(story.succeeded("cancel") + story.shown("cancelled")):
             if state == "unfinished":
                 yield event, f"{story.first.key} was cancelled, and goes on"
+
+
+def holding_lasts_until_release(record):
+    """One client holds and releases a job, so those commands do not overlap. One that failed leaves it open."""
+    for story in record.stories:
+        changes = [event for event in story.events if event.kind in ("hold", "release")]
+        for event in story.succeeded("status"):
+            last = [change for change in changes if not before(event, change)][-1:]
+            if plain(event.state) != "unfinished" or last and (last[0].code != 0 or overlap(last[0], event)):
+                continue
+            if (event.state == "held") != (bool(last) and last[0].kind == "hold"):
+                yield event, f"{story.first.key} is {event.state}"
 
 
 def deletion_holds(record):
@@ -338,9 +352,9 @@ def no_process_dies_unless_killed(record):
 RULES = [right_answer, no_partial_result, preview_is_a_prefix, get_gives_what_was_sent,
          acknowledged_job_is_never_denied, outcome_is_never_lost, one_key_names_one_job, refused_job_never_runs,
          refusal_without_a_majority, two_replicas_suffice, no_repair_without_a_fault, users_are_kept_apart,
-         cancellation_holds, deletion_holds, pushed_version_is_never_lost, stored_data_is_never_lost,
-         snapshot_can_be_resumed, commands_end_as_documented, progress_after_healing, no_wait_is_forgotten,
-         no_process_dies_unless_killed]
+         cancellation_holds, holding_lasts_until_release, deletion_holds, pushed_version_is_never_lost,
+         stored_data_is_never_lost, snapshot_can_be_resumed, commands_end_as_documented, progress_after_healing,
+         no_wait_is_forgotten, no_process_dies_unless_killed]
 
 
 def violations(record):
@@ -362,7 +376,7 @@ def summary(record):
         "not_trivial": len({event.job for event in record.of("submit") if event.job and event.task != TRIVIAL_NAME}),
         "rows_read": sum(event.code == 0 and ":" in event.key for event in record.of("result")),
         "previews": sum(event.output_bytes > 0 for event in record.of("watch")),
-        **{f"{kind}s": sum(event.code == 0 for event in record.of(kind)) for kind in ("get", "put", "resume")},
+        **{f"{kind}s": sum(event.code == 0 for event in record.of(kind)) for kind in ("get", "put", "resume", "hold")},
         **{f"with_{counter}": len({event.job for event in last if event.counters.get(counter)})
            for counter in TELLING_COUNTERS},
         **Counter(event.state for event in last),

@@ -1,4 +1,4 @@
-"""A client that stores data and resumes jobs. It deletes what a new job rests on once that is acknowledged."""
+"""A client that stores data, and holds and resumes jobs. It deletes what an acknowledged job rests on."""
 
 import json
 import random
@@ -94,8 +94,17 @@ class Curator:
                 self.insist("result", [old.id], job=old)
         self.recorder.known.append(old)
 
+    def hold_a_job(self):
+        job = self.submit(self.chance.choice(self.recorder.tasks))
+        for command in ("hold", "release") * self.chance.randrange(1, 3) if job.id else ():
+            time.sleep(self.chance.uniform(0, 2 * PAUSE_SECONDS))
+            self.recorder.status(job)
+            self.insist(command, [job.id], job=job)
+            self.recorder.status(job)
+        self.recorder.known.append(job)
+
     def work(self):
         while not self.recorder.is_healed() and not self.recorder.hung:
-            self.chance.choice([self.use_data, self.resume_a_job])()
+            self.chance.choice([self.use_data, self.resume_a_job, self.hold_a_job])()
             time.sleep(PAUSE_SECONDS)
         self.list_versions()

@@ -27,9 +27,10 @@ from history import REFUSED, Event, History, digest
 from tasks import TRIVIAL, Task, choose_tasks, pinned_task, stamped_module
 from trespasser import Trespasser
 
-UNFINISHED = ("queued", "running")
+UNFINISHED = ("queued", "running", "held")
 THINK_SECONDS = 0.05
 TRICKLE_SECONDS = 0.25
+PRIORITIES = (0, 0, 0, 1)
 BY_KEY_CHANCE = 0.25
 # No job comes near it, unless a wrong clock is believed.
 TIME_LIMIT = "--time-limit=3600"
@@ -111,7 +112,8 @@ class Recorder:
         return event
 
     def send(self, kind, job, *options, **parsing):
-        words = [*options, *job.task.options, TIME_LIMIT, "--id", job.key, job.task.source, "--", *job.task.args]
+        words = [*options, *job.task.options, TIME_LIMIT, f"--priority={random.choice(PRIORITIES)}",
+                 "--id", job.key, job.task.source, "--", *job.task.args]
         event = self.record(kind, words, job, job.task.input, **parsing)
         job.may_exist |= event.code != REFUSED
         return event

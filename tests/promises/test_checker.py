@@ -67,6 +67,8 @@ SOUND = [
 
 HARMLESS = {
     "nothing more": [],
+    "held, and then released": [about("a", 3.5, "hold"), about("a", 5, "status", state="held"),
+                                about("a", 6.5, "release"), about("a", 8, "status", state="queued")],
     "a denial during the submission": [about("a", 0.5, "status", code=1, message=NO_JOB)],
     "unfinished during the first read": [about("a", 10.5, "result", code=1, message=UNFINISHED)],
     "clocks that differ": [about("a", 11.1, "status", state="running", host="two")],
@@ -93,6 +95,8 @@ HARMLESS = {
 }
 
 BROKEN = {
+    "running while held": ("holding_lasts_until_release", about("a", 0.5, "hold")),
+    "held by nobody": ("holding_lasts_until_release", about("a", 6, "status", state="held")),
     "wrong bytes": ("right_answer", about("a", 50, "result", output_digest="wrong")),
     "wrong bytes from run": ("right_answer", about("a", 50, "run", output_digest="wrong")),
     "a result from a failing program": ("right_answer", about("f", 2, "status", state="saved")),

@@ -5,14 +5,26 @@
 
 namespace lazuli::sched {
 
-void FairShare::add(JobKey job, const std::string& user) {
+void FairShare::add(JobKey job, const std::string& user, int priority) {
   // A user without jobs is remembered until the others have caught up.
   std::erase_if(users_, [&](const auto& entry) {
     return entry.second.jobs == 0 && entry.second.used <= user_floor_ - kCredit;
   });
   User& account = users_.try_emplace(user, User{user_floor_ - kCredit}).first->second;
   if (account.jobs++ == 0) account.arrived = charged_;
-  jobs_[job] = {&account, account.job_floor - kCredit, charged_};
+  account.weight = weight_of(user);
+  jobs_[job] = {
+      .user = &account, .used = account.job_floor - kCredit, .added = charged_, .priority = priority};
+}
+
+double FairShare::weight_of(const std::string& user) const {
+  const auto found = weights_.find(user);
+  return found == weights_.end() ? 1 : found->second;
+}
+
+void FairShare::set_weights(std::map<std::string, double> weights) {
+  weights_ = std::move(weights);
+  for (auto& [name, user] : users_) user.weight = weight_of(name);
 }
 
 void FairShare::remove(JobKey job) {
@@ -33,7 +45,11 @@ std::optional<FairShare::JobKey> FairShare::choose(std::span<const JobKey> ready
     note_ready(job);
     const bool is_first = std::exchange(job.user->last_ready, choices_) != choices_;
     if (is_first) ++ready_users_;
-    if (is_first || job.used < job.user->least_used) job.user->least_used = job.used;
+    User& user = *job.user;
+    if (!is_first && std::pair(user.top_priority, job.used) >= std::pair(job.priority, user.least_used))
+      continue;
+    user.top_priority = job.priority;
+    user.least_used = job.used;
   }
   // A loan counts only against other users, so it helps a job only when that is its user's next.
   std::optional<JobKey> choice;
@@ -43,6 +59,7 @@ std::optional<FairShare::JobKey> FairShare::choose(std::span<const JobKey> ready
     const auto found = jobs_.find(key);
     if (found == jobs_.end()) continue;
     const Job& job = found->second;
+    if (job.priority < job.user->top_priority) continue;
     const Duration own_lead = job.used - job.user->least_used;
     if (key == current && own_lead < kLead) incumbent = &job;
     if (own_lead > Duration{} || (choice && standing(job) >= standing(*neediest))) continue;
@@ -84,7 +101,7 @@ void FairShare::charge(JobKey key, Duration time) {
   charged_ += time;
   const double least_price = 1.0 / std::max(1, ready_users_ - 1);
   const double price = job.user->used < user_floor_ ? 1 : std::max(job.breadth.value_or(1), least_price);
-  job.user->used += std::chrono::duration_cast<Duration>(time * price);
+  job.user->used += std::chrono::duration_cast<Duration>(time * price / job.user->weight);
 }
 
 }  // namespace lazuli::sched

@@ -1,6 +1,8 @@
 // Shares one node's time equally between users, and a user's time equally between that user's jobs. Whoever
 // has had least goes next. Not thread-safe.
 //
+// A user's time costs less by their weight. Of a user's jobs, only those of the highest priority take part.
+//
 // Time not used is kept as credit up to a small bound, so a short job runs at once, but nobody can save up. A
 // user whose other jobs have spent that may borrow a little for a new job, and those jobs pay it back. What
 // a user's new jobs run on credit is owed to the older ones, so a stream of short jobs gets only its share.
@@ -38,8 +40,10 @@ class FairShare {
 
   explicit FairShare(size_t evaluators = 1) : loan_(kLoan / evaluators) {}
 
-  void add(JobKey job, const std::string& user);
+  void add(JobKey job, const std::string& user, int priority = 0);
   void remove(JobKey job);
+  // Other users have 1.
+  void set_weights(std::map<std::string, double> weights);
   // For a job whose root is here: the part of the cluster's nodes on which the job's user has work.
   void set_breadth(JobKey job, double breadth) { jobs_.at(job).breadth = breadth; }
 
@@ -58,6 +62,8 @@ class FairShare {
     Duration least_used{};    // By a job that was ready then.
     int64_t new_jobs = 0;     // Those that were ready when charged_ was `counted`.
     Duration counted = Duration::min();
+    double weight = 1;
+    int top_priority = 0;  // Of the jobs that were ready at `last_ready`.
   };
   struct Job {
     User* user = nullptr;
@@ -66,8 +72,10 @@ class FairShare {
     std::optional<double> breadth;
     Duration had{};  // It is new while this is less than the credit.
     Duration counted = Duration::min();
+    int priority = 0;
   };
 
+  [[nodiscard]] double weight_of(const std::string& user) const;
   void note_ready(Job& job);
   // What its user has had, less any loan.
   [[nodiscard]] Duration standing(const Job& job) const;
@@ -76,6 +84,7 @@ class FairShare {
   const Duration loan_;
   std::map<std::string, User> users_;
   std::map<JobKey, Job> jobs_;
+  std::map<std::string, double> weights_;
   Duration user_floor_{};
   Duration charged_{};
   uint64_t choices_ = 0;

@@ -90,6 +90,12 @@ class Ledger {
   // These two heed a row's sweep. A sweep whose rows have all ended has no outcome for that: see Note [Rows].
   Outcome::Kind outcome_of(const Hash& job);
   bool has_ended(const Hash& job) { return outcome_of(job) != Outcome::NONE || summary(tombstone_key(job)); }
+  bool is_held(const Hash& job) {
+    const auto rank_in = [this](const Hash& folder) {
+      return summary(key_of(Kind::kHold, folder)).value_or(Record()).rank();
+    };
+    return means_held(std::max(rank_in(job), rank_in(submission_of(job))));
+  }
   // Summaries, by key.
   std::vector<Record> scan(const std::string& prefix, const std::string& after_key = {},
                            size_t limit = kEveryRecord) {

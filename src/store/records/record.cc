@@ -28,9 +28,9 @@ Room room_needed(const Record& record) {
   if (kind == Kind::kSnapshot && record.value().empty() && record.value_bytes() == 0) return Room::kLast;
   if (is_bulky(kind)) return Room::kPlenty;
   const bool frees = kind == Kind::kTombstone || kind == Kind::kUser || kind == Kind::kUpload ||
-                     kind == Kind::kSerial || kind == Kind::kEpoch || kind == Kind::kPromise ||
-                     kind == Kind::kProposal || kind == Kind::kDecision ||
-                     (kind == Kind::kData && record.rank() > 0) ||
+                     kind == Kind::kSerial || kind == Kind::kHold || kind == Kind::kAllowance ||
+                     kind == Kind::kEpoch || kind == Kind::kPromise || kind == Kind::kProposal ||
+                     kind == Kind::kDecision || (kind == Kind::kData && record.rank() > 0) ||
                      (kind == Kind::kOutcome && outcome_kind(record) <= Outcome::CANCELLED);
   return frees ? Room::kLast : Room::kReserve;
 }

@@ -36,16 +36,18 @@ enum class Kind : char {  // Folder          Suffix            Rank            V
   kProposal = 'A',        // question                          ballot          an answer
   kDecision = 'W',        // question                          ballot          the answer
   kUser = 'U',            // user's name                       2 serial + revoked   User
-  kSerial = 'S',          // user's name                       the last given out
+  kSerial = 'S',          // user's name, or job               the last given out
+  kAllowance = 'G',       // user's name     a part            serial          Allowance
+  kHold = 'Y',            // job                               2 serial + held
   kMark = 'H',            // Only release 0.5.0 wrote these, and nothing reads them.
   kEpoch = 'E',           // 0                                 a time: see Note [Clocks]
 };
 // clang-format on
 
 inline constexpr std::array kBuriedKinds = {
-    Kind::kJob,      Kind::kProgram,  Kind::kLease,    Kind::kOutcome, Kind::kTrace,
-    Kind::kPreview,  Kind::kChunk,    Kind::kUpload,   Kind::kPromise, Kind::kJobProposal,
-    Kind::kProposal, Kind::kDecision, Kind::kSnapshot, Kind::kPrinted};
+    Kind::kJob,      Kind::kProgram, Kind::kLease,   Kind::kOutcome,     Kind::kTrace,    Kind::kPreview,
+    Kind::kChunk,    Kind::kUpload,  Kind::kPromise, Kind::kJobProposal, Kind::kProposal, Kind::kDecision,
+    Kind::kSnapshot, Kind::kPrinted, Kind::kHold,    Kind::kSerial};
 
 inline std::string prefix_of(Kind kind) { return {static_cast<char>(kind)}; }
 std::string key_of(Kind kind, const Hash& folder, std::string_view suffix = {});
@@ -63,8 +65,9 @@ inline std::string prefix_with_rows(Kind kind, const Hash& folder) {
 // Whether those of that kind are too many to be erased with the folder's tombstone: see Note [Graves].
 inline bool lingers(Kind kind, const Hash& folder) {
   return kind == Kind::kChunk ||
-         (is_sweep(folder) && (kind == Kind::kLease || kind == Kind::kOutcome || kind == Kind::kTrace ||
-                               kind == Kind::kPreview || kind == Kind::kPrinted || kind == Kind::kSnapshot));
+         (is_sweep(folder) &&
+          (kind == Kind::kLease || kind == Kind::kOutcome || kind == Kind::kTrace || kind == Kind::kPreview ||
+           kind == Kind::kPrinted || kind == Kind::kSnapshot || kind == Kind::kHold));
 }
 
 // Note [Taking back]
@@ -78,6 +81,9 @@ inline Outcome::Kind outcome_kind(const Record& outcome) {
   return static_cast<Outcome::Kind>(outcome.rank() % kRanksInRound);
 }
 inline uint64_t round_of(const Record& outcome) { return outcome.rank() / kRanksInRound; }
+
+// Of a job's kHold and its sweep's, the one of higher rank counts. Their serials come from one series.
+inline bool means_held(uint64_t rank) { return rank % 2 == 1; }
 
 // How much of a disk is free: see kReserveBytes.
 enum class Room : uint8_t { kLast, kReserve, kPlenty };

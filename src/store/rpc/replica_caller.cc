@@ -22,8 +22,9 @@ bool may_mend(const Request& request) { return request.has_commit() || request.d
 
 bool is_change(const Request& request) {
   return request.remove().is_announced() || request.push().version() != 0 ||
-         request.add_user().serial() != 0 || request.revoke_user().serial() != 0 ||
-         request.data().has_remove() || request.data().put().version() != 0;
+         request.add_user().serial() != 0 || request.set_allowance().serial() != 0 ||
+         request.hold().serial() != 0 || request.revoke_user().serial() != 0 || request.data().has_remove() ||
+         request.data().put().version() != 0;
 }
 
 }  // namespace

@@ -19,8 +19,8 @@ constexpr uint64_t kRecordOverheadBytes = 200;
 
 }  // namespace
 
-DiskShares::DiskShares(Executor& executor, Ledger& ledger, const Merger& merger)
-    : executor_(executor), ledger_(ledger), merger_(merger), resting_(executor) {
+DiskShares::DiskShares(Executor& executor, Ledger& ledger, const Merger& merger, Allowances& allowances)
+    : executor_(executor), ledger_(ledger), merger_(merger), allowances_(allowances), resting_(executor) {
   executor_.spawn(follow());
 }
 
@@ -41,16 +41,21 @@ void DiskShares::require_room_for_copy(const std::string& user, uint64_t bytes) 
   if (const auto found = users_.find(user); found != users_.end()) check(*found, bytes);
 }
 
+const DiskShares::Account* DiskShares::owner_of(const Hash& job) const {
+  const auto found = folders_.find(submission_of(job));
+  return found == folders_.end() ? nullptr : found->second.owner;
+}
+
 void DiskShares::require_room_for_job(const Hash& job) {
   read_page();
   // However small their results are, rows would use up the reserve.
   if (is_row(job) && are_disks_full()) unavailable("{}", kFullMessage);
-  const auto found = folders_.find(submission_of(job));
-  const bool has_owner = found != folders_.end() && found->second.owner != nullptr;
-  require_counts(has_owner ? found->second.owner->first : "");
-  if (!has_owner) return;
-  const Account& owner = *found->second.owner;
+  const Account* found = owner_of(job);
+  require_counts(found != nullptr ? found->first : "");
+  if (found == nullptr) return;
+  const Account& owner = *found;
   if (is_within_share(owner)) return;
+  if (allowances_.quota_of(owner.first)) check(owner);
   if (are_disks_full()) unavailable("{}", kFullMessage);
   const auto [over, is_new] = over_share_since_.try_emplace(owner.first, executor_.now());
   if (is_new) executor_.spawn(watch(owner.first));
@@ -69,6 +74,13 @@ std::optional<Outcome> DiskShares::excess_of(const Hash& job) {
     failure.set_error(fmt::format("{}: {}", kOutOfDiskMessage, error.what()));
     return failure;
   }
+}
+
+std::optional<Outcome> DiskShares::excess_over_quota(const Hash& job) {
+  read_page();
+  const Account* owner = owner_of(job);
+  if (owner == nullptr || !allowances_.quota_of(owner->first) || is_within_share(*owner)) return std::nullopt;
+  return excess_of(job);
 }
 
 // The next try may go to another replica, so it is no use waiting for that.
@@ -94,11 +106,18 @@ uint64_t DiskShares::free_bytes(uint64_t more_bytes) const {
 
 bool DiskShares::is_within_share(const Account& account, uint64_t more_bytes) const {
   const uint64_t bytes = account.second + more_bytes;
+  if (const std::optional<uint64_t> quota_bytes = allowances_.quota_of(account.first))
+    return bytes <= *quota_bytes;
   return account.first == kOperator || bytes <= kReserveBytes || bytes <= free_bytes(more_bytes);
 }
 
 void DiskShares::check(const Account& account, uint64_t more_bytes) const {
   if (is_within_share(account, more_bytes)) return;
+  if (const std::optional<uint64_t> quota_bytes = allowances_.quota_of(account.first)) {
+    refuse("{} {} {} KiB in the store, and has a quota of {} KiB: delete old jobs or data", account.first,
+           more_bytes == 0 ? "keeps" : "would keep", (account.second + more_bytes + 1023) >> 10,
+           *quota_bytes >> 10);
+  }
   refuse(
       "{} {} {} MiB in the store, and no user may keep more than is free, which is {} MiB: delete old "
       "jobs or data",
@@ -136,7 +155,9 @@ bool DiskShares::read_page() {
 void DiskShares::count(const Record& summary) {
   if (kind_of(summary.key()) == Kind::kSnapshot) return;  // They have a quota of their own.
   // A row's records count for its sweep, but for those that are written again and again.
-  if (is_row(folder_of(summary.key())) && is_hint(kind_of(summary.key()))) return;
+  if (is_row(folder_of(summary.key())) &&
+      (is_hint(kind_of(summary.key())) || kind_of(summary.key()) == Kind::kHold))
+    return;
   const Hash id = submission_of(folder_of(summary.key()));
   if (kind_of(summary.key()) == Kind::kTombstone) {
     const auto gone = folders_.extract(id);

@@ -1,5 +1,6 @@
 // Counts the bytes that each user keeps in the store, and refuses more to one who holds more than is still
 // free. So one user can take half of the disks, and n users who all try get a part in n + 1 each. One thread.
+// A quota from the operator takes the place of that rule.
 //
 // The counts follow this replica's log, and are made again in each life, in the background. A replica that
 // is short of room leaves chunks out, and so cannot count them. It sends whoever brings one to its peers.
@@ -11,12 +12,13 @@
 #include <string>
 
 #include "store/records/merger.h"
+#include "store/services/allowances.h"
 
 namespace lazuli::store {
 
 class DiskShares {
  public:
-  DiskShares(Executor& executor, Ledger& ledger, const Merger& merger);
+  DiskShares(Executor& executor, Ledger& ledger, const Merger& merger, Allowances& allowances);
 
   // Throws StoreError: kRefused if there is no room.
   void require_room(const std::string& user);
@@ -30,6 +32,10 @@ class DiskShares {
   void require_room_for_job(const Hash& job);
   // Likewise, but a refusal is returned, as the job's outcome.
   std::optional<Outcome> excess_of(const Hash& job);
+
+  // The same, but only for a quota. Several chunks are checked before any is counted, so a result needs this
+  // too.
+  std::optional<Outcome> excess_over_quota(const Hash& job);
 
   // Has the log read soon.
   void on_stored() { resting_.set(true); }
@@ -49,6 +55,7 @@ class DiskShares {
   Task<> read_log();
   // Returns whether more may follow.
   bool read_page();
+  [[nodiscard]] const Account* owner_of(const Hash& job) const;
   void require_counts(const std::string& user) const;
   Task<> watch(std::string user);
   [[nodiscard]] bool are_disks_full() const;
@@ -62,6 +69,7 @@ class DiskShares {
   Executor& executor_;
   Ledger& ledger_;
   const Merger& merger_;
+  Allowances& allowances_;
   Future<bool> resting_;
   uint64_t life_ = 0;
   uint64_t position_ = 0;

@@ -69,6 +69,7 @@ Task<> Dispatcher::load() {
     if (record && record->has_rows()) track_sweep(id, *record);
     if (record && !record->has_rows()) track(id, *record);
   }
+  for (const Record& summary : ledger_.scan(prefix_of(Kind::kHold))) on_hold(folder_of(summary.key()));
   if (!std::exchange(is_loaded_, true) && !ledger_.note().has_usual()) note_last_lease();
   co_return;
 }
@@ -117,6 +118,7 @@ Dispatcher::JobPointer Dispatcher::track(const Hash& id, std::shared_ptr<const J
   queue_.add(id, *job->record);
   if (lease && !is_loaded_ && !ledger_.note().has_usual()) before_start_.note(lease->usual(), now());
   if (lease) adopt(*job, *lease);
+  follow_hold(*job);
   return job;
 }
 
@@ -134,6 +136,7 @@ std::vector<Hash> Dispatcher::unfinished_jobs(const std::string& user) const {
 Capacity Dispatcher::usual_capacity() const { return before_start_.at(now(), roster_.usual_capacity()); }
 
 void Dispatcher::plan() {
+  queue_.set_weights(roster_.weights());
   queue_next_rows();
   const Capacity present = roster_.capacity();
   const Capacity usual = usual_capacity();
@@ -210,6 +213,7 @@ void Dispatcher::on_stored(const Record& record) {
   if (const JobPointer job = kind == Kind::kLease ? find_or_track(id) : nullptr)
     adopt(*job, decode<Lease>(record.value()));
   if (kind == Kind::kUser) note_user(id);
+  if (kind == Kind::kHold) on_hold(id);
   if (kind == Kind::kOutcome) on_outcome(id, record);
   if (kind == Kind::kTombstone) end(id);
 }
@@ -292,6 +296,8 @@ void Dispatcher::on_report(const net::Peer& node, const Attempt& report) {
   if (!root || report.attempt() > root->lease.attempt()) begin(*job, decode<Lease>(report.lease()));
   if (report.attempt() < root.value().lease.attempt()) return stop(node, id, report.attempt());
   if (!root || node != root->node) return;
+  set_aside(*job);
+  if (root->lease.was_held()) return stop(node, id, report.attempt());
   root->heard = now();
   root->lost = false;
   root->seen_alive = true;

@@ -59,8 +59,9 @@ class Dispatcher {
   Task<> cancel_sweep(Hash id, std::string reason);
   // Returns when this replica has the job's outcome, or those of a sweep's rows, or after the limit.
   Task<> await_end(Hash id, Duration limit);
-  // Returns at once unless the job's root has said that one is worth waiting for.
-  Task<> await_last_snapshot(Hash id);
+  // Returns at once unless the root of the job, or of one of its rows, has said that one is worth waiting
+  // for.
+  Task<> await_last_snapshots(Hash id);
   [[nodiscard]] bool lists_node_of(const Lease& lease) const {
     return roster_.nodes().contains(net::Peer::from_bytes(lease.node()));
   }
@@ -129,6 +130,10 @@ class Dispatcher {
   [[nodiscard]] Capacity usual_capacity() const;
   void plan();
   void end(const Hash& id, const std::optional<Stats>& saved = {});
+  Task<> await_last_snapshot(Hash id);
+  void on_hold(const Hash& id);
+  void follow_hold(Job& job);
+  void set_aside(Job& job);
   void wake_waiters(const Hash& id);
   void on_outcome(const Hash& id, const Record& outcome);
   void stop(const net::Peer& node, const Hash& id, uint64_t attempt);

@@ -17,6 +17,7 @@ constexpr double kLeastUnsavedSeconds = 5;
 constexpr double kLeastUnsavedPart = 0.02;
 
 std::string restart_cause(const Lease& lease, const Attempt& report) {
+  if (lease.was_held()) return "it had been held";
   if (!report.progress().loss().empty()) return report.progress().loss();
   if (lease.lost_result()) return "the store had lost a part of its result or input";
   if (lease.is_over()) return "it had too little memory";
@@ -98,6 +99,7 @@ Task<> Dispatcher::patrol() {
       // Another's order may have taken it as a follower.
       if (!jobs_.contains(id)) continue;
       const JobPointer job = jobs_.at(id);
+      set_aside(*job);
       if (!queue_.is_waiting(id) && job->root && !job->tending) {
         const auto [breadth, is_new] = breadths.try_emplace(job->record->user());
         if (is_new) breadth->second = queue_.breadth(job->record->user());
@@ -151,7 +153,8 @@ bool Dispatcher::awaits_evidence(const Job& job) const {
 }
 
 bool Dispatcher::is_needy(const Job& job) const {
-  if (job.ended || job.crashes.size() >= kMaxCrashes || awaits_evidence(job)) return false;
+  if (job.ended || queue_.is_held(job.id) || job.crashes.size() >= kMaxCrashes || awaits_evidence(job))
+    return false;
   if (job.root && now() - job.root->since < restart_interval(job.root->lease)) return false;
   if (queue_.is_waiting(job.id)) return queue_.may_start(job.id);
   // A replica that was cut off itself has lost every root, and gives them time to be heard again.
@@ -272,7 +275,7 @@ Task<> Dispatcher::order_root(Job& job, Lease lease, CodeService::Code code) {
   if (job.ended) co_return;
   const bool is_wanted =
       !job.root || (job.root->lease.attempt() == replaced && (job.root->lease.is_over() || is_needy(job)));
-  if (!is_there || !has_rows || !is_wanted) co_return withdraw(job, lease);
+  if (!is_there || !has_rows || !is_wanted || queue_.is_held(job.id)) co_return withdraw(job, lease);
 
   job.last_order = lease.attempt();
   Request request;
@@ -310,6 +313,7 @@ Lease Dispatcher::next_lease(const Job& job) const {
     lease.clear_followers();
     lease.clear_is_over();
     lease.clear_lost_result();
+    lease.clear_was_held();
     lease.clear_awaits_nodes();
     lease.set_troubles(lease.troubles() + old.report.progress().troubles());
     lease.set_rollbacks(lease.rollbacks() + (lease.goes_back() ? 1 : 0));
@@ -319,7 +323,8 @@ Lease Dispatcher::next_lease(const Job& job) const {
     if (old.report.progress().needs_run_in_order()) lease.set_is_in_order(true);
     const bool was_futile =
         old.heard - old.since < kYoungRoot && counter(old.report.stats(), "snapshots") == 0;
-    if (old.seen_alive) lease.set_quick_restarts(was_futile ? lease.quick_restarts() + 1 : 0);
+    if (old.seen_alive && !old.lease.was_held())
+      lease.set_quick_restarts(was_futile ? lease.quick_restarts() + 1 : 0);
     lease.set_failed_starts(old.report.obstacle().empty() ? 0 : lease.failed_starts() + 1);
     lease.add_failed_on(old.node.incarnation.low);
     // The hindrance may be the root's own.

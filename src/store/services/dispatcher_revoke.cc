@@ -18,12 +18,17 @@ bool Dispatcher::seems_revoked(const Job& job) const {
   return found != revoked_.end() && is_revoked(*job.record, found->second);
 }
 
-// The rows' own outcomes only add what their roots have last reported.
-Task<> Dispatcher::cancel_sweep(Hash id, std::string reason) {
+Task<> Dispatcher::await_last_snapshots(Hash id) {
+  if (!is_sweep(id)) co_return co_await await_last_snapshot(id);
   std::vector<Future<bool>> parted;
   for (const JobPointer& row : rows_of(id))
     rpc_.executor().spawn(tell_success(await_last_snapshot(row->id), parted.emplace_back(rpc_.executor())));
   for (const Future<bool>& done : parted) co_await done;
+}
+
+// The rows' own outcomes only add what their roots have last reported.
+Task<> Dispatcher::cancel_sweep(Hash id, std::string reason) {
+  co_await await_last_snapshots(id);
   Outcome outcome;
   outcome.set_kind(Outcome::CANCELLED);
   outcome.set_error(std::move(reason));

@@ -22,7 +22,7 @@ Dispatcher::Sweep* Dispatcher::sweep_of(const Hash& row) {
 // If it is tracked already, it forgets the ends that the ledger does not bear out.
 void Dispatcher::track_sweep(const Hash& id, const JobRecord& record) {
   RowPool pool(row_count(record.rows()));
-  std::vector<Record> leases;
+  std::vector<Record> known_rows;
   try {
     if (ledger_.has_ended(id)) return;
     for (const Record& outcome : ledger_.scan(prefix_with_rows(Kind::kOutcome, id))) {
@@ -30,7 +30,8 @@ void Dispatcher::track_sweep(const Hash& id, const JobRecord& record) {
       if (pool.has(row) && outcome_kind(outcome) != Outcome::NONE) pool.set(row, RowPool::State::kEnded);
     }
     if (pool.has_ended()) return;
-    leases = ledger_.scan(prefix_with_rows(Kind::kLease, id));
+    for (const Kind kind : {Kind::kLease, Kind::kHold})
+      std::ranges::move(ledger_.scan(prefix_with_rows(kind, id)), std::back_inserter(known_rows));
   } catch (const StoreError& error) {
     // As in track(). The patrol loads it again.
     spdlog::warn("sweep {}: {}", id.hex(), error.what());
@@ -42,7 +43,7 @@ void Dispatcher::track_sweep(const Hash& id, const JobRecord& record) {
   for (uint32_t row = 1; !is_new && pool.has(row); ++row) {
     if (known.state(row) == RowPool::State::kEnded) known.set(row, pool.state(row));
   }
-  for (const Record& lease : leases) find_or_track(folder_of(lease.key()));
+  for (const Record& summary : known_rows) find_or_track(folder_of(summary.key()));
   resting_.set(true);
 }
 
@@ -160,7 +161,8 @@ Task<> Dispatcher::add_rows(Job& job, Lease& lease, RootOrder& order) {
   }
 
   Sweep* sweep = sweep_of(job.id);
-  if (sweep == nullptr || job.root || job.ended) co_return;
+  // A row that has been released by itself takes no others along.
+  if (sweep == nullptr || job.root || job.ended || ledger_.is_held(submission_of(job.id))) co_return;
   const std::vector<uint32_t> numbers = sweep->pool.choose_followers(rows, queue_.threads());
   if (numbers.empty()) co_return;
   const int page = page_of(rows, numbers.front());

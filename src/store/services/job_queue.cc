@@ -79,6 +79,7 @@ void JobQueue::add(const Hash& id, const JobRecord& record) {
                .burst = Hash::of(
                    fmt::format("{}{}/{}", record.program_hash(), record.user(), user.burst_began_unix_ms)),
                .is_row = is_row(id),
+               .priority = record.limits().priority(),
                .submitted_unix_ms = record.submitted_unix_ms(),
                .asked_bytes = record.limits().memory_bytes()};
   enqueue(id);
@@ -87,7 +88,27 @@ void JobQueue::add(const Hash& id, const JobRecord& record) {
 void JobQueue::enqueue(const Hash& id) {
   const Job& job = jobs_.at(id);
   User& user = users_.at(job.user);
-  user.first_short = std::min(user.first_short, *user.waiting.emplace(job.submitted_unix_ms, id).first);
+  if (job.is_held) {
+    user.held.insert(id);
+  } else {
+    user.first_short = std::min(user.first_short, *user.waiting.insert(place_for(id, job)).first);
+  }
+}
+
+void JobQueue::dequeue(const Hash& id, const Job& job) {
+  User& user = users_.at(job.user);
+  user.waiting.erase(place_for(id, job));
+  user.held.erase(id);
+}
+
+void JobQueue::set_held(const Hash& id, bool is_held) {
+  Job& job = jobs_.at(id);
+  if (std::exchange(job.is_held, is_held) == is_held || job.start) return;
+  admitted_.erase(id);
+  job.short_since.reset();
+  if (hold_ && hold_->id == id) hold_.reset();
+  dequeue(id, job);
+  enqueue(id);
 }
 
 void JobQueue::on_start(const Hash& id, const Lease& lease, Time now) {
@@ -96,9 +117,8 @@ void JobQueue::on_start(const Hash& id, const Lease& lease, Time now) {
   job.start = Start{.root = root, .at = now};
   job.needed_bytes = std::max(job.needed_bytes, lease.needed_bytes());
   job.needs_all_nodes = lease.awaits_nodes();
-  User& user = users_.at(job.user);
-  user.waiting.erase({job.submitted_unix_ms, id});
-  user.started.insert(id);
+  dequeue(id, job);
+  users_.at(job.user).started.insert(id);
   recent_roots_[{job.user, root}] = now;
 }
 
@@ -167,8 +187,8 @@ void JobQueue::remove(const Hash& id, const std::optional<Stats>& saved) {
   }
   User& user = users_.at(job.user);
   user.started.erase(id);
-  user.waiting.erase({job.submitted_unix_ms, id});
-  if (user.started.empty() && user.waiting.empty()) users_.erase(job.user);
+  dequeue(id, job);
+  if (user.started.empty() && user.waiting.empty() && user.held.empty()) users_.erase(job.user);
 }
 
 JobQueue::Guess JobQueue::guess_for(const Job& job) const {
@@ -187,10 +207,11 @@ double JobQueue::width_of(const Job& job) const {
   return std::clamp(std::min(guess.width, 1 + guess.sparks), 1.0, threads_);
 }
 
-double JobQueue::weight_of(const User& user, Time started_after) const {
+double JobQueue::weight_of(const User& user, int least_priority, Time started_after) const {
   double weight = 0;
   for (const Hash& id : user.started) {
-    if (const Job& job = jobs_.at(id); job.start.value().at > started_after) weight += weight_of(job);
+    if (const Job& job = jobs_.at(id); job.priority >= least_priority && job.start.value().at > started_after)
+      weight += weight_of(job);
   }
   return weight;
 }
@@ -202,23 +223,27 @@ uint64_t JobQueue::bytes_of(const Job& job) const {
   return std::max(job.needed_bytes, is_guessed ? guess_for(job).node_bytes : 0);
 }
 
-// What narrow users leave is divided among the rest.
-double JobQueue::fair_share() const {
-  std::vector<double> demands;
-  demands.reserve(users_.size());
+// By the users' weights. What narrow users leave is divided among the rest.
+void JobQueue::divide_threads() {
+  const auto weight_of_user = [this](const std::string& name) {
+    const auto found = weights_.find(name);
+    return found == weights_.end() ? 1 : found->second;
+  };
+  std::vector<std::pair<double, double>> demands;  // For each unit of the user's weight, and that.
+  double weights = 0;
   for (const auto& [name, user] : users_) {
-    double& demand = demands.emplace_back(user.waiting.empty() ? 0 : threads_);
+    double demand = user.waiting.empty() ? 0 : threads_;
     for (const Hash& id : user.started) demand += width_of(jobs_.at(id));
+    weights += demands.emplace_back(demand / weight_of_user(name), weight_of_user(name)).second;
   }
   std::ranges::sort(demands);
   double left = threads_;
-  size_t users = demands.size();
-  for (const double demand : demands) {
-    if (users == 1 || demand * static_cast<double>(users) >= left) break;
-    left -= demand;
-    --users;
+  for (size_t next = 0; next + 1 < demands.size() && demands[next].first * weights < left; ++next) {
+    left -= demands[next].first * demands[next].second;
+    weights -= demands[next].second;
   }
-  return std::max(1.0, left / static_cast<double>(std::max<size_t>(users, 1)));
+  for (auto& [name, user] : users_)
+    user.share = std::clamp(left * weight_of_user(name) / weights, 1.0, threads_);
 }
 
 JobQueue::Tenancy JobQueue::tenancy(Time started_by) const {
@@ -280,7 +305,7 @@ void JobQueue::plan(Time now) {
     largest_node_bytes_ = std::max(largest_node_bytes_, state.memory_bytes());
   }
   threads_ = std::max(1.0, static_cast<double>(threads));
-  share_ = fair_share();
+  divide_threads();
   guard(now);
   if (nodes_.empty() || !has_waiting()) return;
   const Tenancy taken = tenancy();
@@ -293,21 +318,28 @@ void JobQueue::plan(Time now) {
   keep_room(crowded, now);
 }
 
+double JobQueue::room_for(const User& user, int priority, Time now) const {
+  const double started = weight_of(user, priority);
+  const double shares = std::min(std::floor(started / (kOverlap * user.share)), kMostAgeGrowths);
+  const auto old_age = std::chrono::duration_cast<Duration>(kFirstOldAge * std::pow(kAgeGrowth, shares - 1));
+  return shares == 0 ? kOverlap * user.share - started
+                     : kYoungPart * user.share - weight_of(user, priority, now - old_age);
+}
+
 // Adds to `crowded` those whose turn has come, and that have run short and do not fit.
 void JobQueue::admit(const User& user, const Tenancy& tenancy, Time now, std::vector<Hash>& crowded) {
-  const double started = weight_of(user);
-  const double shares = std::min(std::floor(started / (kOverlap * share_)), kMostAgeGrowths);
-  const auto old_age = std::chrono::duration_cast<Duration>(kFirstOldAge * std::pow(kAgeGrowth, shares - 1));
-  double room =
-      shares == 0 ? kOverlap * share_ - started : kYoungPart * share_ - weight_of(user, now - old_age);
-  for (const auto& [submitted, id] : user.waiting) {
+  std::optional<int> priority;
+  double room = 0;
+  double admitted = 0;
+  for (const auto& [lowness, submitted, id] : user.waiting) {
     Job& job = jobs_.at(id);
-    if (room <= 0) return;
+    if (std::exchange(priority, job.priority) != job.priority) room = room_for(user, job.priority, now);
+    if (admitted >= room) return;
     if (awaits_nodes(id)) continue;
     if (job.needed_bytes > 0) job.short_since = job.short_since.value_or(now);
     if (fits(job, tenancy)) {
       admitted_.insert(id);
-      room -= weight_of(job);
+      admitted += weight_of(job);
     } else if (job.needed_bytes == 0) {
       return;
     } else {
@@ -317,7 +349,7 @@ void JobQueue::admit(const User& user, const Tenancy& tenancy, Time now, std::ve
 }
 
 void JobQueue::admit_short(User& user, const Tenancy& tenancy) {
-  if (weight_of(user) >= kMostSharesToPass * share_) return;
+  if (weight_of(user) >= kMostSharesToPass * user.share) return;
   size_t count = 0;
   double weight = 0;
   const auto add = [&](const Job& job) {
@@ -328,10 +360,10 @@ void JobQueue::admit_short(User& user, const Tenancy& tenancy) {
     if (const Job& job = jobs_.at(id); looks_short(job)) add(job);
   }
   const auto first = std::find_if(user.waiting.lower_bound(user.first_short), user.waiting.end(),
-                                  [&](const Place& place) { return looks_short(jobs_.at(place.second)); });
+                                  [&](const Place& place) { return looks_short(jobs_.at(place.id)); });
   user.first_short = first == user.waiting.end() ? *user.waiting.rbegin() : *first;
-  for (const auto& [submitted, id] : std::ranges::subrange(first, user.waiting.end())) {
-    if (count >= kLeastShortJobs && weight >= kShortPart * share_) return;
+  for (const auto& [lowness, submitted, id] : std::ranges::subrange(first, user.waiting.end())) {
+    if (count >= kLeastShortJobs && weight >= kShortPart * user.share) return;
     const Job& job = jobs_.at(id);
     if (!looks_short(job) || awaits_nodes(id) || !fits(job, tenancy)) continue;
     admitted_.insert(id);
@@ -348,7 +380,8 @@ std::set<Hash> JobQueue::active() const {
 std::vector<Hash> JobQueue::waiting(const std::string& user) const {
   std::vector<Hash> ids;
   if (!users_.contains(user)) return ids;
-  for (const auto& [submitted, id] : users_.at(user).waiting) ids.push_back(id);
+  for (const Place& place : users_.at(user).waiting) ids.push_back(place.id);
+  ids.insert(ids.end(), users_.at(user).held.begin(), users_.at(user).held.end());
   return ids;
 }
 
@@ -359,7 +392,7 @@ bool JobQueue::has_waiting() const {
 size_t JobQueue::place_of(const Hash& id) const {
   const Job& job = jobs_.at(id);
   const auto& waiting = users_.at(job.user).waiting;
-  return std::distance(waiting.begin(), waiting.lower_bound({job.submitted_unix_ms, id}));
+  return std::distance(waiting.begin(), waiting.lower_bound(place_for(id, job)));
 }
 
 double JobQueue::breadth(const std::string& user) const {

@@ -11,7 +11,8 @@
 //
 // A job's *width* is the number of threads that it would keep busy. Until that has been measured, it is taken
 // from the same user's last job of the same program, and otherwise to be the whole cluster. Its memory is
-// guessed likewise. Each user's jobs start in order:
+// guessed likewise. Each user's jobs start in order, those of a higher priority first. The rules count only
+// the jobs that have at least the same priority, since a node gives cores to those first. Jobs start:
 //
 //   - until their widths add up to a little more than the user's share of the threads;
 //   - beyond that, whenever those that run are all old, so that long jobs do not hold up short ones. Each
@@ -36,6 +37,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <climits>
 #include <functional>
 #include <limits>
 #include <map>
@@ -62,18 +64,26 @@ class JobQueue {
   // `saved` has the counters of a job that ran to its end.
   void remove(const Hash& id, const std::optional<Stats>& saved);
 
+  // A held job waits, and its turn never comes.
+  void set_held(const Hash& id, bool is_held);
+
+  void set_weights(const Weights& weights) {
+    if (weights != weights_) weights_ = weights;
+  }
   // See Note [Nodes that are away].
   void set_nodes_away(bool are_away) { are_nodes_away_ = are_away; }
   // Decides again whose turn has come.
   void plan(Time now);
 
   [[nodiscard]] bool is_waiting(const Hash& id) const { return !jobs_.at(id).start; }
+  [[nodiscard]] bool is_held(const Hash& id) const { return jobs_.at(id).is_held; }
   [[nodiscard]] bool awaits_nodes(const Hash& id) const {
     return are_nodes_away_ && jobs_.at(id).needs_all_nodes;
   }
   [[nodiscard]] bool may_start(const Hash& id) const { return admitted_.contains(id); }
   // Those that have started or may start.
   [[nodiscard]] std::set<Hash> active() const;
+  // With those that are held.
   [[nodiscard]] std::vector<Hash> waiting(const std::string& user) const;
   [[nodiscard]] bool has_waiting() const;
   // How many of its user's jobs wait before it.
@@ -117,6 +127,8 @@ class JobQueue {
     Hash command;  // With the arguments too.
     Hash burst;    // With the time at which the user last began to submit.
     bool is_row = false;
+    int priority = 0;
+    bool is_held = false;
     uint64_t submitted_unix_ms = 0;
     uint64_t asked_bytes = 0;
     uint64_t needed_bytes = 0;
@@ -124,11 +136,19 @@ class JobQueue {
     std::optional<Time> short_since;  // Its first turn after it had run short.
     std::optional<Start> start;
   };
-  using Place = std::pair<uint64_t, Hash>;
+  struct Place {
+    int64_t lowness = INT64_MIN;  // Its priority, negated.
+    uint64_t submitted_unix_ms = 0;
+    Hash id;
+
+    auto operator<=>(const Place&) const = default;
+  };
   struct User {
     std::set<Place> waiting;
     Place first_short;  // No job that waits before it looks short.
     std::set<Hash> started;
+    std::set<Hash> held;  // And not started.
+    double share = 1;     // Of the threads, as of the last plan.
     uint64_t burst_began_unix_ms = 0;
     uint64_t last_submitted_unix_ms = 0;
   };
@@ -153,15 +173,24 @@ class JobQueue {
   [[nodiscard]] Guess guess_for(const Job& job) const;
   [[nodiscard]] double width_of(const Job& job) const;
   // No job counts for more than its user's whole share.
-  [[nodiscard]] double weight_of(const Job& job) const { return std::min(width_of(job), share_); }
-  [[nodiscard]] double weight_of(const User& user, Time started_after = Time::min()) const;
+  [[nodiscard]] double weight_of(const Job& job) const {
+    return std::min(width_of(job), users_.at(job.user).share);
+  }
+  [[nodiscard]] double weight_of(const User& user, int least_priority = INT_MIN,
+                                 Time started_after = Time::min()) const;
   [[nodiscard]] uint64_t bytes_of(const Job& job) const;
-  [[nodiscard]] double fair_share() const;
+  static Place place_for(const Hash& id, const Job& job) {
+    return {-int64_t{job.priority}, job.submitted_unix_ms, id};
+  }
+  void divide_threads();
+  // What may be added to the started jobs, if it has that priority.
+  [[nodiscard]] double room_for(const User& user, int priority, Time now) const;
   [[nodiscard]] Tenancy tenancy(Time started_by = kNever) const;
   [[nodiscard]] bool has_room(const Job& job, const net::Peer& node, const Tenancy& tenancy) const;
   [[nodiscard]] bool fits(const Job& job, const net::Peer& node, const Tenancy& tenancy) const;
   [[nodiscard]] bool fits(const Job& job, const Tenancy& tenancy) const;
   void enqueue(const Hash& id);
+  void dequeue(const Hash& id, const Job& job);
   void admit(const User& user, const Tenancy& tenancy, Time now, std::vector<Hash>& crowded);
   void admit_short(User& user, const Tenancy& tenancy);
   // These three are in job_queue_room.cc.
@@ -178,12 +207,12 @@ class JobQueue {
   absl::flat_hash_map<Hash, Guess> guesses_;                        // By program.
   absl::flat_hash_map<Hash, bool> was_long_;                        // By burst, and by command.
   std::map<std::pair<std::string, net::Peer>, Time> recent_roots_;  // By user and node.
+  Weights weights_;
   std::optional<Hold> hold_;
   bool are_nodes_away_ = false;
-  std::set<Hash> admitted_;  // These five are as of the last plan.
+  std::set<Hash> admitted_;  // These four are as of the last plan.
   bool has_guarded_ = false;
   double threads_ = 1;
-  double share_ = 1;
   uint64_t largest_node_bytes_ = 0;
 };
 

@@ -53,14 +53,14 @@ void JobQueue::keep_room(const std::vector<Hash>& crowded, Time now) {
   std::optional<Place> passer;
   for (const Hash& id : std::exchange(admitted_, {})) {
     const Job& job = jobs_.at(id);
-    const Place place{job.submitted_unix_ms, id};
+    const Place place = place_for(id, job);
     if (job.short_since.value_or(kNever) <= held_since) {
       admitted_.insert(id);
     } else if (job.needed_bytes == 0 && looks_short(job) && (!passer || place < *passer)) {
       passer = place;
     }
   }
-  if (passer && first && lets_one_pass(*hold_)) admitted_.insert(passer->second);
+  if (passer && first && lets_one_pass(*hold_)) admitted_.insert(passer->id);
 }
 
 }  // namespace lazuli::store

@@ -12,6 +12,10 @@ JobView job_in(View view, const Hash& job) {
   seen.job = seen.view.get<JobRecord>(Kind::kJob, submission);
   seen.lease = seen.view.get<Lease>(Kind::kLease, job);
   seen.outcome = outcome_in(seen.view.find(Kind::kOutcome, job));
+  for (const Hash& folder : {job, submission}) {
+    if (const Record* hold = seen.view.find(Kind::kHold, folder))
+      seen.hold_rank = std::max(seen.hold_rank, hold->rank());
+  }
   if (!is_row(job)) return seen;
   if (seen.job && row_number(job) > row_count(seen.job->rows())) {
     seen.job.reset();
@@ -104,9 +108,12 @@ Task<JobRecord> own_record(Quorum& quorum, Hash job, JobRecord record) {
 }
 
 Task<JobView> read_job(Quorum& quorum, Hash job) {
-  std::vector keys{tombstone_key(job), key_of(Kind::kJob, submission_of(job)), key_of(Kind::kLease, job),
-                   key_of(Kind::kOutcome, job), key_of(Kind::kPrinted, job)};
-  if (is_row(job)) keys.push_back(key_of(Kind::kOutcome, submission_of(job)));
+  std::vector keys{tombstone_key(job),          key_of(Kind::kJob, submission_of(job)),
+                   key_of(Kind::kLease, job),   key_of(Kind::kOutcome, job),
+                   key_of(Kind::kPrinted, job), key_of(Kind::kHold, job)};
+  for (const Kind kind : {Kind::kOutcome, Kind::kHold}) {
+    if (is_row(job)) keys.push_back(key_of(kind, submission_of(job)));
+  }
   co_return job_in(co_await quorum.read(std::move(keys)), job);
 }
 

@@ -15,6 +15,7 @@ struct JobView {
   std::optional<JobRecord> job;  // Of a row, its sweep's.
   std::optional<Lease> lease;
   std::optional<Outcome> outcome;  // Of a row that has none, its sweep's.
+  uint64_t hold_rank = 0;          // The higher of its own and its sweep's.
 };
 
 // The folder of the upload that holds parts of the job, if one does.

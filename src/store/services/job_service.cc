@@ -18,6 +18,15 @@ Task<bool> is_announced_at_majority(Quorum& quorum, Hash id) {
   co_return view.held.size() - std::ranges::count(view.held, 0U, &std::vector<Record>::size) >= kMajority;
 }
 
+// A row of a held sweep may have been released.
+void show_hold(bool is_held, JobStatus& status) {
+  if (!is_held && status.state() == HELD) status.set_state(QUEUED);
+  if (!is_held || status.rows().running() > 0) return;
+  status.set_state(HELD);
+  status.clear_root();
+  status.clear_progress();
+}
+
 }  // namespace
 
 bool JobService::may_show(const View& view, const JobRecord& job) const {
@@ -73,6 +82,7 @@ JobStatus JobService::status_of(const Hash& id, const JobRecord& job, const std:
     status.set_aged_from_unix_ms(std::max(job.submitted_unix_ms(), job.aged_from_unix_ms()));
   status.set_key(job.key());
   status.set_label(job.label());
+  status.set_priority(job.limits().priority());
   status.set_resumes(job.resumes());
   status.set_main_file(job.main_file());
   *status.mutable_arguments() = job.arguments();
@@ -100,6 +110,7 @@ JobStatus JobService::status_of(const Hash& id, const JobRecord& job, const std:
   }
   if (is_sweep(id)) add_tally(id, status);
   if (!is_finished(status.state())) dispatcher_.describe(id, status);
+  if (!is_finished(status.state())) show_hold(ledger_.is_held(id), status);
   status.mutable_stats()->set_compile_seconds(job.compile_seconds());
   return status;
 }
@@ -113,6 +124,7 @@ Task<Reply> JobService::report(Hash id, const JobView& seen, bool waiting) {
   }
   Reply reply;
   *reply.add_jobs() = status_of(id, job, seen.lease, seen.outcome);
+  if (!seen.outcome) show_hold(means_held(seen.hold_rank), *reply.mutable_jobs(0));
   if (seen.outcome) *reply.mutable_result() = seen.outcome->result();
   const Record* printed = seen.view.find(Kind::kPrinted, id);
   if (printed != nullptr && seen.outcome && seen.outcome->kind() != Outcome::SAVED) {
@@ -206,7 +218,10 @@ Task<Reply> JobService::save(const Save& request) {
   const Hash id = Hash::from_bytes(request.job());
   if (is_sweep(id)) refuse("only its rows end a sweep");
   if (is_row(id)) co_await require_room_for_rows(id);
-  co_await settle(quorum_, id, request.outcome(), request.attempt());
+  std::optional<Outcome> failure;
+  if (!request.outcome().result().chunks().empty()) failure = shares_.excess_over_quota(id);
+  if (failure) *failure->mutable_stats() = request.outcome().stats();
+  co_await settle(quorum_, id, failure.value_or(request.outcome()), request.attempt());
   co_return co_await witnesses_.copy_of(id);
 }
 
@@ -324,12 +339,31 @@ Task<Reply> JobService::cancel(const net::Identity& identity, Hash id) {
       co_await dispatcher_.cancel_sweep(id, {});
     co_return co_await report(id, co_await look_up(identity, id), false);
   }
-  co_await dispatcher_.await_last_snapshot(id);
+  co_await dispatcher_.await_last_snapshots(id);
   Outcome outcome;
   outcome.set_kind(Outcome::CANCELLED);
   *outcome.mutable_stats() = status_of(id, seen.job.value(), seen.lease, std::nullopt).stats();
   co_await settle(quorum_, id, std::move(outcome));
   co_return co_await report(id, co_await look_up(identity, id), false);
+}
+
+Task<Reply> JobService::hold(const net::Identity& identity, const Hold& request, uint64_t random) {
+  const Hash id = Hash::from_bytes(request.job());
+  JobView seen = co_await look_up(identity, id);
+  if (request.serial() == 0) {
+    Reply reply;
+    reply.set_next_number(co_await take_serial(quorum_, submission_of(id), seen.hold_rank / 2, random,
+                                               seen.job.value().witnesses()));
+    co_return reply;
+  }
+  // A user could otherwise write one that no later serial outranks.
+  const View taken = co_await quorum_.read({key_of(Kind::kSerial, submission_of(id))});
+  if (taken.records.empty() || taken.records.begin()->second.rank() < request.serial()) throw_uncertain();
+  if (request.is_held()) co_await dispatcher_.await_last_snapshots(id);
+  co_await quorum_.write(
+      make_record(key_of(Kind::kHold, id), 2 * request.serial() + (request.is_held() ? 1 : 0), {}));
+  seen = co_await look_up(identity, id);
+  co_return co_await report(id, seen, true);
 }
 
 Task<Reply> JobService::read_clocks(const Clock& client) {

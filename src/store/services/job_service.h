@@ -40,6 +40,8 @@ class JobService {
   Task<Reply> submitted(const net::Identity& identity, Hash id);
   Task<Reply> trace(const net::Identity& identity, const JobId& wanted);
   Task<Reply> cancel(const net::Identity& identity, Hash id);
+  // Holds or releases it, in Note [Two steps]. The second gives its status.
+  Task<Reply> hold(const net::Identity& identity, const Hold& request, uint64_t random);
   // Returns what the job was, unless an earlier try deleted it, or nothing if it has only announced that.
   Task<std::optional<JobRecord>> remove(const net::Identity& identity, const Remove& request);
   // What `prune` judges ages by: see Note [Clocks].

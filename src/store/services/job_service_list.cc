@@ -70,7 +70,8 @@ std::vector<Hash> JobService::find_newest(const net::Identity& identity, const P
       return true;
     const std::optional<JobState> state = job.final_state();
     if (state ? wants(page, *state)
-              : wants(page, QUEUED) || (wants(page, RUNNING) && !dispatcher_.is_waiting(place.second)))
+              : wants(page, QUEUED) || (wants(page, HELD) && ledger_.is_held(place.second)) ||
+                    (wants(page, RUNNING) && !dispatcher_.is_waiting(place.second)))
       ids.push_back(place.second);
     return ids.size() < most;
   });

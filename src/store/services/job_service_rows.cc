@@ -95,6 +95,7 @@ Task<Reply> JobService::rows(const net::Identity& identity, const GetRows& reque
     Manifest& result = *reply.add_results();
     if (!outcome) {
       if (ledger_.has(Kind::kLease, row) && !dispatcher_.is_waiting(row)) status.set_state(RUNNING);
+      if (ledger_.is_held(row)) status.set_state(HELD);
       continue;
     }
     status.set_state(state_of(outcome->kind()));

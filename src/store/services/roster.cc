@@ -171,6 +171,13 @@ Task<> Roster::repeat() {
   }
 }
 
+void Roster::set_weights(Weights weights) {
+  if (weights == weights_) return;
+  weights_ = std::move(weights);
+  have_weights_changed_ = true;
+  publish_soon();
+}
+
 void Roster::publish_soon() {
   if (std::exchange(publishing_, true)) return;
   rpc_.executor().after(kGatherForEachNode * static_cast<int>(all_.size()), [this] { publish(); });
@@ -195,8 +202,11 @@ void Roster::publish() {
   changes.mutable_member_changes()->set_left(packed_difference(all_, all));
   const bool changed =
       std::exchange(was_alone_, is_alone()) != is_alone() || changes.member_changes().ByteSizeLong() > 0;
-  whole.mutable_member_changes()->set_is_alone(was_alone_);
-  changes.mutable_member_changes()->set_is_alone(was_alone_);
+  const bool has_new_weights = std::exchange(have_weights_changed_, false);
+  for (Request* request : {&whole, &changes}) {
+    request->mutable_member_changes()->set_is_alone(was_alone_);
+    request->mutable_member_changes()->mutable_weights()->insert(weights_.begin(), weights_.end());
+  }
   all_ = std::move(all);
   std::erase_if(listed_at_, [this](const auto& entry) { return !all_.contains(entry.first); });
   for (const auto& [node, state] : all_) listed_at_.try_emplace(node, rpc_.executor().now());
@@ -206,7 +216,7 @@ void Roster::publish() {
   for (auto& [node, own] : own_) {
     if (!std::exchange(own.has_list, true)) {
       rpc_.notify(node, whole);
-    } else if (changed) {
+    } else if (changed || has_new_weights) {
       rpc_.notify(node, changes);
     }
   }

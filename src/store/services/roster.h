@@ -23,6 +23,7 @@
 #include "store/records/peers.h"
 #include "store/rpc/rpc.h"
 #include "store/services/usual_capacity.h"
+#include "store/weights.h"
 
 namespace lazuli::store {
 
@@ -43,6 +44,9 @@ class Roster {
   void remove(const net::Peer& node);
   void on_members(const net::Peer& replica, Members members);
   void tell_peers();
+  // Its nodes get them with every list.
+  void set_weights(Weights weights);
+  [[nodiscard]] const Weights& weights() const { return weights_; }
 
  private:
   struct Own {
@@ -77,6 +81,8 @@ class Roster {
   std::set<net::Peer> probed_;
   std::set<net::Peer> unreachable_;
   UsualCapacity usual_;
+  Weights weights_;
+  bool have_weights_changed_ = false;
   bool own_changed_ = false;
   bool publishing_ = false;
 };

@@ -14,6 +14,19 @@ Task<UserView> read_user(Quorum& quorum, std::string name) {
   co_return seen;
 }
 
+Task<uint64_t> take_serial(Quorum& quorum, Hash folder, uint64_t least, uint64_t random,
+                           google::protobuf::RepeatedField<uint64_t> witnesses) {
+  // These keep apart the serials of commands that race, or that a restored store has forgotten.
+  constexpr int kRandomBits = 24;
+  const std::string key = key_of(Kind::kSerial, folder);
+  View view = co_await quorum.read({key});
+  view.require_certain(witnesses);
+  const uint64_t last = std::max(least, view.records[key].rank());
+  const uint64_t serial = ((last >> kRandomBits) + 1) << kRandomBits | random >> (64 - kRandomBits);
+  co_await quorum.write(make_record(key, serial, {}));
+  co_return serial;
+}
+
 void check_serial(const net::Identity& identity, const User& user) {
   if (identity.serial < user.serial() || (identity.serial == user.serial() && user.revoked()))
     refuse("this credential of {} has been revoked", identity.user);

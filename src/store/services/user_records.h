@@ -16,6 +16,11 @@ Record user_record(const User& user);
 // Does not write back.
 Task<UserView> read_user(Quorum& quorum, std::string name);
 
+// The first of Note [Two steps], for changes that are kept in the folder. The serial is above `least` too.
+// The witnesses are as in View::certain.
+Task<uint64_t> take_serial(Quorum& quorum, Hash folder, uint64_t least, uint64_t random,
+                           google::protobuf::RepeatedField<uint64_t> witnesses = {});
+
 // Refuses a credential that the record has replaced or revoked.
 void check_serial(const net::Identity& identity, const User& user);
 // Refuses all but the cluster key and the user's one good credential. While the loss alarm is raised it

@@ -7,9 +7,6 @@
 namespace lazuli::store {
 namespace {
 
-// These keep apart the serials of commands that race, or that a restored store has forgotten.
-constexpr int kRandomSerialBits = 24;
-
 void check_name(const std::string& name) {
   if (!net::is_valid_user_name(name)) refuse("a user's name has 1 to 64 letters, digits, '.', '_' and '-'");
 }
@@ -43,17 +40,6 @@ void UserService::charge(const net::Identity& identity, const Request& request) 
   bucket.tokens -= 1;
 }
 
-Task<uint64_t> UserService::next_serial(const User& known, const std::string& name) {
-  const std::string key = key_of(Kind::kSerial, Hash::of(name));
-  View view = co_await quorum_.read({key});
-  view.require_certain();
-  const uint64_t last = std::max(known.serial(), view.records[key].rank());
-  const uint64_t serial =
-      ((last >> kRandomSerialBits) + 1) << kRandomSerialBits | random_() >> (64 - kRandomSerialBits);
-  co_await quorum_.write(make_record(key, serial, {}));
-  co_return serial;
-}
-
 Task<Reply> UserService::set_user(const SetUser& request, bool revoked) {
   const std::string& name = request.name();
   check_name(name);
@@ -64,7 +50,7 @@ Task<Reply> UserService::set_user(const SetUser& request, bool revoked) {
   Reply reply;
   if (request.serial() == 0) {
     if (revoked && known.name().empty()) reject("there is no user {}", name);
-    reply.set_next_number(co_await next_serial(known, name));
+    reply.set_next_number(co_await take_serial(quorum_, Hash::of(name), known.serial(), random_()));
     co_return reply;
   }
 
@@ -80,6 +66,26 @@ Task<Reply> UserService::set_user(const SetUser& request, bool revoked) {
   co_return reply;
 }
 
+Task<Reply> UserService::set_allowance(const SetAllowance& request) {
+  const std::string& name = request.allowance().user();
+  check_name(name);
+  if (name == kOperator && request.allowance().has_quota_bytes())
+    reject("the holders of the cluster key can have no quota");
+  std::vector<std::string> keys;
+  for (const Record& record : Allowances::records_for(request, 0)) keys.push_back(record.key());
+  const View view = co_await quorum_.read(keys);
+  Reply reply;
+  if (request.serial() == 0) {
+    // A backup may have a record without the serial that it was given.
+    uint64_t least = 0;
+    for (const auto& [key, record] : view.records) least = std::max(least, record.rank());
+    reply.set_next_number(co_await take_serial(quorum_, Hash::of(name), least, random_()));
+  } else {
+    co_await quorum_.write(Allowances::records_for(request, latest_clock(view)));
+  }
+  co_return reply;
+}
+
 Task<Reply> UserService::list() {
   if (!co_await merger_.catch_up()) throw_uncertain();
   Reply reply;
@@ -87,8 +93,15 @@ Task<Reply> UserService::list() {
   for (const Record& summary : listed) {
     if (const auto user = ledger_.get_as<User>(summary.key())) *reply.add_users() = *user;
   }
+  for (const auto& [name, allowance] : allowances_.by_user()) {
+    const auto known = std::ranges::find(*reply.mutable_users(), name, &User::name);
+    User& user = known == reply.mutable_users()->end() ? *reply.add_users() : *known;
+    user.set_name(name);
+    *user.mutable_allowance() = allowance;
+  }
   std::ranges::sort(*reply.mutable_users(), {}, [](const User& user) { return user.name(); });
   co_await quorum_.write_back(listed);
+  co_await quorum_.write_back(ledger_.scan(prefix_of(Kind::kAllowance)));
   co_return reply;
 }
 

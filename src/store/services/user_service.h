@@ -15,6 +15,7 @@
 #include <random>
 #include <string>
 
+#include "store/services/allowances.h"
 #include "store/services/data_service.h"
 #include "store/services/dispatcher.h"
 #include "store/services/push_service.h"
@@ -27,7 +28,7 @@ std::string acting_user(const net::Identity& identity, const std::string& named)
 class UserService {
  public:
   UserService(Executor& executor, std::mt19937_64& random, Ledger& ledger, Merger& merger, Quorum& quorum,
-              Dispatcher& dispatcher, PushService& pushes, DataService& data)
+              Dispatcher& dispatcher, PushService& pushes, DataService& data, Allowances& allowances)
       : executor_(executor),
         random_(random),
         ledger_(ledger),
@@ -35,7 +36,8 @@ class UserService {
         quorum_(quorum),
         dispatcher_(dispatcher),
         pushes_(pushes),
-        data_(data) {}
+        data_(data),
+        allowances_(allowances) {}
 
   // Refuses a credential that this replica knows to be revoked. That is quick, and grants nothing.
   void screen(const net::Identity& identity);
@@ -48,6 +50,8 @@ class UserService {
   // Makes one serial the good one, or revokes all. Then no push or put of an earlier credential can land, and
   // a revoked user's jobs have been cancelled.
   Task<Reply> set_user(const SetUser& request, bool revoked);
+  Task<Reply> set_allowance(const SetAllowance& request);
+  // With those who have an allowance and no credential.
   Task<Reply> list();
 
  private:
@@ -55,8 +59,6 @@ class UserService {
     double tokens = kSubmissionBurst;
     Time filled;
   };
-
-  Task<uint64_t> next_serial(const User& known, const std::string& name);
 
   Executor& executor_;
   std::mt19937_64& random_;
@@ -66,6 +68,7 @@ class UserService {
   Dispatcher& dispatcher_;
   PushService& pushes_;
   DataService& data_;
+  Allowances& allowances_;
   std::map<std::tuple<std::string, Request::BodyCase, bool>, Bucket>
       buckets_;  // Only for those with credentials.
 };

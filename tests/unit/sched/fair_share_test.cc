@@ -51,6 +51,35 @@ TEST(FairShare, AShortJobRunsAtOnceBesideItsOwnersLongOneWhichPaysForIt) {
   EXPECT_NEAR(run(shares, {1, 2}, 1100)[1], 500, 10);
 }
 
+TEST(FairShare, AHigherPriorityTakesAllOfItsUsersTimeAndNoneOfAnothers) {
+  FairShare shares;
+  shares.add(1, "ada");
+  shares.add(2, "bob", -5);
+  run(shares, {1, 2}, 10'000);
+  for (const Key job : {3, 4}) shares.add(job, "ada", 7);
+  auto got = run(shares, {1, 2, 3, 4}, 20'000);
+  EXPECT_LE(got[1], 1);
+  EXPECT_NEAR(got[2], 10'000, 200);
+  EXPECT_NEAR(got[3], got[4], 20);
+  // It has saved nothing up meanwhile.
+  shares.add(5, "ada");
+  EXPECT_NEAR(run(shares, {1, 5}, 2000)[1], 1000, 250);
+}
+
+TEST(FairShare, UsersGetTimeByTheirWeights) {
+  FairShare shares;
+  shares.add(1, "ada");
+  shares.set_weights({{"ada", 3}, {"cy", 0.5}});
+  shares.add(2, "bob");
+  shares.add(3, "cy");
+  run(shares, {1, 2, 3}, 5000);
+  auto got = run(shares, {1, 2, 3}, 9000);
+  EXPECT_NEAR(got[1], 6000, 50);
+  EXPECT_NEAR(got[3], 1000, 50);
+  shares.set_weights({});
+  EXPECT_NEAR(run(shares, {1, 2, 3}, 9000)[1], 3000, 50);
+}
+
 TEST(FairShare, IdleTimeCannotBeSavedUp) {
   FairShare shares;
   shares.add(1, "busy");

@@ -1,4 +1,4 @@
-// Clients submit, read, cancel and delete sweeps while the nemesis strikes.
+// Clients submit, read, hold, cancel and delete sweeps while the nemesis strikes.
 #include <gtest/gtest.h>
 
 #include <list>
@@ -7,6 +7,7 @@
 #include "unit/store/chaos.h"
 #include "unit/store/nemesis.h"
 #include "unit/store/toy_sweep.h"
+#include "unit/store/wiretap.h"
 
 namespace lazuli::store {
 namespace {
@@ -51,6 +52,9 @@ class SweepChaos {
     bool may_be_cancelled = false;
     bool may_be_deleted = false;
     bool is_deleted = false;
+    bool is_holding = false;              // A hold or a release is under way.
+    std::optional<bool> is_held = false;  // Unless the last of those failed.
+    int holds = 0;
     std::set<uint32_t> saved;
     std::set<uint32_t> cancelling;
   };
@@ -81,6 +85,16 @@ class SweepChaos {
       EXPECT_TRUE(says(exit_of([&] { world_.status(row_id(sweep.id, 1)); }), "deleted"));
     }
     if (!sweep.exists || sweep.may_be_deleted) return;
+    if (sweep.is_held != false) {
+      const auto starts = [&] {
+        return std::vector(world_.log.starts.lower_bound(sweep.id),
+                           world_.log.starts.upper_bound(row_id(sweep.id, kMaxRows)));
+      };
+      const auto before = starts();
+      world_.network.run_for(3s);
+      EXPECT_TRUE(sweep.is_held != true || starts() == before) << "a held sweep ran";
+      ask(world_, hold_of(sweep.id, false));
+    }
     world_.wait(sweep.id);
     sweep.is_finished = true;
     world_.run(world_.admin(), read(*world_.admin().session, sweep));
@@ -141,11 +155,22 @@ class SweepChaos {
     } else if (choice == 4 && sweep.is_finished && !std::exchange(sweep.may_be_deleted, true)) {
       co_await session.remove(sweep.id);
       sweep.is_deleted = true;
+    } else if (choice < 9 && sweep.exists && !std::exchange(sweep.is_holding, true)) {
+      const bool is_held = choice == 5;
+      sweep.is_held.reset();
+      ++sweep.holds;
+      const bool has_changed = co_await succeeds(hold(session, sweep.id, is_held));
+      sweep.is_holding = false;
+      if (!has_changed) co_return;
+      sweep.is_held = is_held;
     } else if (choice < 15) {
       co_await read(session, sweep);
     } else if (choice < 25) {
       const JobState state = (co_await session.status(row_id(sweep.id, row))).state();
       note(sweep, before, row, state);
+      if (before.is_held && before.holds == sweep.holds && !is_finished(state)) {
+        EXPECT_EQ(state == HELD, *before.is_held);
+      }
     } else {
       const JobStatus status = co_await session.status(sweep.id);
       EXPECT_TRUE(!before.is_finished || is_finished(status.state()));
@@ -157,6 +182,8 @@ class SweepChaos {
     EXPECT_FALSE(before.is_deleted || before.is_refused);
     sweep.exists = true;
   }
+
+  static Task<> hold(Session& session, Hash id, bool is_held) { co_await session.ask(hold_of(id, is_held)); }
 
   static Task<> read(Session& session, Known& sweep) {
     const Known before = sweep;

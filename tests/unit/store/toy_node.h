@@ -51,11 +51,13 @@ struct Toy {
   std::string key;
   double limit_seconds = 0;
   double limit_cpu_seconds = 0;
+  int priority = 0;
 
   [[nodiscard]] std::string output() const { return toy_output(text + ";", input, output_bytes); }
 
   [[nodiscard]] Submission submission() const {
     Submission made{.arguments = {std::to_string(output_bytes), std::to_string(run_ms)}, .key = key};
+    made.limits.set_priority(priority);
     made.limits.set_seconds(limit_seconds);
     made.limits.set_cpu_seconds(limit_cpu_seconds);
     Source& main = *made.program.add_sources();
@@ -114,6 +116,8 @@ class ToyNode : public net::Process, NodeLink::Listener {
   NodeLink& link() { return link_; }
   [[nodiscard]] size_t roots() const { return runs_.size(); }
 
+  Weights weights;
+
  private:
   static constexpr Duration kTick = 50ms;
   static constexpr size_t kLargeBytes = kToyNodeBytes / 5 * 3;
@@ -145,6 +149,7 @@ class ToyNode : public net::Process, NodeLink::Listener {
   void on_members(std::span<const net::Peer> /*joined*/, std::span<const net::Peer> /*left*/, Time) override {
   }
   void on_user_breadth(const Hash& job, double breadth) override { log_.breadths[job] = breadth; }
+  void on_weights(const Weights& given) override { weights = given; }
   void on_result_room(const Hash& /*job*/, Time /*now*/) override {}
   void stop_root(const Hash& job, bool /*has_ended*/, Time now) override {
     runs_.erase(job);

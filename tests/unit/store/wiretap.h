@@ -54,6 +54,13 @@ inline void bring_replica_0_back(World& world) {
   world.network.run_for(5s);
 }
 
+inline Request hold_of(const Hash& job, bool is_held) {
+  Request request;
+  request.mutable_hold()->set_job(bytes_of(job));
+  request.mutable_hold()->set_is_held(is_held);
+  return request;
+}
+
 inline Request sweep_of(Duration least_age) {
   Request request;
   request.mutable_sweep_uploads()->set_least_age_ms(least_age / 1ms);

@@ -1,0 +1,44 @@
+// How the dispatcher holds a job. A held job stays in the queue, and its turn never comes. If it has a root,
+// that attempt is over, as when a job runs short of memory. So a release starts it from its last snapshot.
+#include <spdlog/spdlog.h>
+
+#include "store/services/dispatcher.h"
+
+namespace lazuli::store {
+
+void Dispatcher::on_hold(const Hash& id) {
+  if (const JobPointer job = find_or_track(id)) follow_hold(*job);
+  if (is_sweep(id)) {
+    for (const JobPointer& row : rows_of(id)) follow_hold(*row);
+  }
+  resting_.set(true);
+}
+
+void Dispatcher::follow_hold(Job& job) {
+  try {
+    queue_.set_held(job.id, ledger_.is_held(job.id));
+    // Rows that are held one by one must not keep the others out of the queue.
+    if (Sweep* sweep = sweep_of(job.id); sweep != nullptr && ledger_.has(Kind::kHold, job.id))
+      sweep->next_rows.erase(row_number(job.id));
+  } catch (const StoreError& error) {
+    // As in track(). The patrol loads it again.
+    spdlog::warn("job {}: {}", job.id.hex(), error.what());
+    has_unstored_ends_ = true;
+  }
+  set_aside(job);
+}
+
+// The time that it has run counts against its limit, and it keeps what it has learnt.
+void Dispatcher::set_aside(Job& job) {
+  if (!queue_.is_held(job.id) || !job.root || job.root->lease.is_over()) return;
+  Lease lease = job.root->renewed_lease();
+  lease.set_is_over(true);
+  lease.set_was_held(true);
+  lease.clear_followers();
+  stop(job.root->node, job.id, lease.attempt());
+  set_followers(job, {});
+  adopt(job, lease);
+  store_lease(job, lease);
+}
+
+}  // namespace lazuli::store
