@@ -35,7 +35,7 @@ module Prelude
   , ReadS, Read (readsPrec, readList), reads, readParen, read, lex
     -- * Input and output
   , IO, putChar, putStr, putStrLn, print, getChar, getLine, getContents, interact, readIO, readLn
-  , FilePath, readFile, IOError, ioError, userError
+  , FilePath, readFile, writeFile, appendFile, IOError, ioError, userError
   ) where
 
 import Data.Foldable
@@ -44,6 +44,7 @@ import Lazuli.Base hiding (foldr)
 import Lazuli.Builtin ()
 import Lazuli.Char
 import Lazuli.Enum
+import Lazuli.Files (appendFile, writeFile)
 import Lazuli.Floating
 import Lazuli.IO
 import Lazuli.Lex

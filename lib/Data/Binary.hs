@@ -3,7 +3,8 @@
 
 -- | Values as bytes, in the format of the package `binary`. There are instances for integers of fixed size, `Bool`,
 -- `()`, pairs, triples, lists, `Maybe`, `Either`, sets, maps and arrays. Any other must define `put` and `get`.
-module Data.Binary (Binary (..), Get, Put, putWord8, getWord8, encode, decode, decodeFile, module Data.Word) where
+module Data.Binary
+  (Binary (..), Get, Put, putWord8, getWord8, encode, decode, encodeFile, decodeFile, module Data.Word) where
 
 import Control.Monad (ap, liftM)
 import Data.Array.Unboxed
@@ -75,6 +76,9 @@ encode x = case put x of PutM bytes _ -> toLazyByteString bytes
 
 decode :: Binary a => Lazy.ByteString -> a
 decode text = case get of Get parse -> case parse text 0 of Got _ _ x -> x
+
+encodeFile :: Binary a => FilePath -> a -> IO ()
+encodeFile path = Lazy.writeFile path . encode
 
 decodeFile :: Binary a => FilePath -> IO a
 decodeFile path = Lazy.readFile path >>= \text -> pure $! decode text

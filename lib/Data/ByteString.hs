@@ -13,14 +13,14 @@ module Data.ByteString
     -- * Parts
   , take, drop, splitAt, takeWhile, dropWhile, span, spanEnd, break, breakSubstring, split, splitWith, tails
     -- * Input and output
-  , getContents, getLine, readFile, interact, putStr, hGetContents, hGetLine, hPut, hPutStr
+  , getContents, getLine, readFile, interact, putStr, hGetContents, hGetLine, hPut, hPutStr, writeFile, appendFile
   ) where
 
 import Data.Bifunctor (first, second)
 import Data.ByteString.Char8
   ( append, breakSubstring, concat, copy, drop, empty, getContents, getLine, hGetContents, hGetLine, hPutStr, init
   , interact, intercalate, isInfixOf, isPrefixOf, isSuffixOf, length, null, putStr, readFile, reverse, sort, splitAt
-  , stripPrefix, stripSuffix, tail, tails, take
+  , stripPrefix, stripSuffix, tail, tails, take, writeFile, appendFile
   )
 import qualified Data.ByteString.Char8 as Char8
 import Data.Char (ord)
@@ -31,9 +31,9 @@ import Lazuli.ByteString
 import Lazuli.Handle (Handle)
 import Lazuli.Prim (newBytes, unsafeChr, writeByte)
 import Prelude hiding
-  ( all, any, break, concat, concatMap, drop, dropWhile, elem, filter, foldl, foldr, getContents, getLine, head, init
-  , interact, last, length, map, maximum, minimum, notElem, null, putStr, readFile, replicate, reverse, span, splitAt
-  , tail, take, takeWhile, zip, zipWith
+  ( all, any, appendFile, break, concat, concatMap, drop, dropWhile, elem, filter, foldl, foldr, getContents, getLine
+  , head, init, interact, last, length, map, maximum, minimum, notElem, null, putStr, readFile, replicate, reverse
+  , span, splitAt, tail, take, takeWhile, writeFile, zip, zipWith
   )
 
 infixr 5 `cons`

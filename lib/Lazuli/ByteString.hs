@@ -109,6 +109,7 @@ putRaw text@(Slice _ _ n) = output (go 0 0 0)
     go !gathered !bits !i !token
       | i == n = emitAscii gathered token
       | byte == 0 = go 0 0 (i + 1) $! emitChar '\0' $! emitAscii gathered token
+      | byte == 255 = go 0 0 (i + 1) $! emitAscii 0xffff $! emitAscii gathered token -- See Lazuli.Files.
       | bits == 56 = go 0 0 (i + 1) $! emitAscii more token
       | otherwise = go more (bits + 8) (i + 1) token
       where

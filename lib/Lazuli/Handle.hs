@@ -1,13 +1,22 @@
--- | The standard handles.
+-- | The standard handles, and those of files that are written.
 module Lazuli.Handle (Handle (..), reading, writing) where
 
-data Handle = Stdin | Stdout | Stderr
-  deriving (Eq)
+import Lazuli.Files (File (..), within)
+
+data Handle = Stdin | Stdout | Stderr | Written {-# UNPACK #-} !File
+
+instance Eq Handle where
+  Stdin == Stdin = True
+  Stdout == Stdout = True
+  Stderr == Stderr = True
+  Written (File a _) == Written (File b _) = a == b
+  _ == _ = False
 
 instance Show Handle where
   show Stdin = "{handle: <stdin>}"
   show Stdout = "{handle: <stdout>}"
   show Stderr = "{handle: <stderr>}"
+  show (Written (File _ path)) = "{handle: " ++ path ++ "}"
 
 reading :: IO a -> Handle -> IO a
 {-# INLINE reading #-}
@@ -18,5 +27,6 @@ reading _ handle = fail (show handle ++ " is not open for reading")
 writing :: IO () -> IO () -> Handle -> IO ()
 {-# INLINE writing #-}
 writing toOutput _ Stdout = toOutput
+writing toOutput _ (Written file) = within file toOutput
 writing _ toLog Stderr = toLog
 writing _ _ Stdin = fail "<stdin> is not open for writing"

@@ -9,7 +9,7 @@ module Lazuli.IO
   ( IO, IOError, FilePath, runMain, userError, ioError
   , putChar, putStr, putStrLn, print
   , getArgs, getChar, getLine, getContents, interact, readIO, readLn, isEOF, readFile
-  , Input (..), Outcome (..), action, output, stop, taken, atNextByte, fileChunks
+  , Input (..), Outcome (..), action, output, stop, taken, atNextByte, fileChunks, nextNumber
   ) where
 
 import Lazuli.Base
@@ -139,11 +139,19 @@ emitString text start = go 0 0 text start
 getArgs :: IO [String]
 getArgs = pure (map (\i -> unpackArgument (argument i)) (enumFromTo 0 (argumentCount 0 - 1)))
 
--- | The token is always 0. It stands for the first chunk's number so that the input is not a constant, which
--- would stay in memory after it had been read.
+-- | This is always 0. It comes from the token so that the input is not a constant, which would stay in memory after
+-- it had been read.
+firstChunk :: Int -> Int
+{-# INLINE firstChunk #-}
+firstChunk token = andInt token 0xffffffff
+
+-- | The token's upper half counts these.
+nextNumber :: IO Int
+nextNumber = action (\token input -> Outcome (token + 0x100000000) input (shiftRight token 32))
+
 unread :: Int -> Input -> String
 {-# NOINLINE unread #-}
-unread token Untouched = decodeChunks inputChunk token
+unread token Untouched = decodeChunks inputChunk (firstChunk token)
 unread _ (Undecoded number bytes at) = decodeFrom inputChunk number bytes at
 unread _ Taken = taken
 
@@ -158,7 +166,7 @@ atNextByte token input found = case input of
   Undecoded number bytes at
     | at < bytesLength bytes || bytesLength bytes == 0 -> found number bytes at
     | otherwise -> start (number + 1)
-  Untouched -> start token
+  Untouched -> start (firstChunk token)
   Taken -> taken
   where
     start number = let !bytes = inputChunk number in found number bytes 0
@@ -197,12 +205,12 @@ isEOF :: IO Bool
 isEOF = action $ \token input -> atNextByte token input $ \number bytes at ->
   let !ended = bytesLength bytes == 0 in Outcome token (Undecoded number bytes at) ended
 
--- | The number of an attached file's first chunk. As with 'unread', the token keeps it from being a constant.
+-- | The number of an attached file's first chunk. As with 'firstChunk', it is no constant.
 fileChunks :: FilePath -> IO Int
 {-# NOINLINE fileChunks #-}
 fileChunks path = action $ \token input -> case fileNumber (packPath path) of
   0 -> error ("readFile: " ++ path ++ " is not attached to the job: give it with --file")
-  number -> let !first = shiftLeft number 32 + token in Outcome token input first
+  number -> let !first = shiftLeft number 32 + firstChunk token in Outcome token input first
 
 readFile :: FilePath -> IO String
 readFile path = fmap (decodeChunks fileChunk) (fileChunks path)

@@ -1,4 +1,4 @@
--- | The standard handles, and attached files. Whatever sets buffering, echo or encoding does nothing.
+-- | The standard handles, attached files, and files of the result. Whatever sets buffering, echo or encoding does nothing.
 module System.IO
   ( IO, FilePath, Handle, stdin, stdout, stderr
     -- * Output
@@ -6,10 +6,13 @@ module System.IO
     -- * Input
   , getChar, getLine, getContents, interact, readIO, readLn, isEOF, readFile
   , hGetChar, hGetLine, hGetContents, hIsEOF
+    -- * Files of the result
+  , IOMode (..), writeFile, appendFile, openFile, withFile
     -- * Settings
   , BufferMode (..), hSetBuffering, hFlush, hClose, hSetEcho, TextEncoding, utf8, hSetEncoding
   ) where
 
+import Lazuli.Files (IOMode (..), close, open)
 import Lazuli.Handle
 import Lazuli.IO (isEOF, output)
 import Lazuli.Log
@@ -52,7 +55,14 @@ hSetBuffering _ _ = pure ()
 
 hFlush, hClose :: Handle -> IO ()
 hFlush _ = pure ()
+hClose (Written file) = close file
 hClose _ = pure ()
+
+openFile :: FilePath -> IOMode -> IO Handle
+openFile path mode = fmap Written (open path mode)
+
+withFile :: FilePath -> IOMode -> (Handle -> IO r) -> IO r
+withFile path mode use = openFile path mode >>= \handle -> use handle <* hClose handle
 
 hSetEcho :: Handle -> Bool -> IO ()
 hSetEcho _ _ = pure ()

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <climits>
@@ -86,6 +87,31 @@ void Delivery::finish(const Path& script) const {
   if (script.empty()) return;
   move_in(script);
   fs::permissions(folder_ / script, fs::perms::owner_exec, fs::perm_options::add);
+}
+
+void Delivery::replace(const std::vector<Move>& moves) const {
+  const auto refuse = [&](const Path& path, std::string_view reason) {
+    throw Error("cannot write {}: {}", printable((folder_ / path).string()), printable(reason));
+  };
+  for (const auto& [name, path] : moves) {
+    if (fs::is_directory(fs::symlink_status(folder_ / path))) refuse(path, "it is a folder");
+    for (Path above = path.parent_path(); !above.empty(); above = above.parent_path()) {
+      if (const fs::file_status status = fs::symlink_status(folder_ / above);
+          exists(status) && !is_directory(status))
+        refuse(path, fmt::format("{} is a file or a link", (folder_ / above).string()));
+    }
+  }
+  for (const auto& [name, path] : moves) {
+    Descriptor folder(dup(lock_.get()));
+    for (const Path& part : path.parent_path()) {
+      mkdirat(folder.get(), part.c_str(), ACCESSPERMS);
+      folder =
+          Descriptor(openat(folder.get(), part.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+      if (!folder.valid()) refuse(path, system_reason());
+    }
+    if (renameat(AT_FDCWD, (aside_.path() / name).c_str(), folder.get(), path.filename().c_str()) != 0)
+      refuse(path, system_reason());
+  }
 }
 
 // It is no file's or folder's yet, and does not lead through a file.

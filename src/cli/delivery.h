@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <set>
 #include <string_view>
+#include <vector>
 
 #include "base/descriptor.h"
 #include "base/temporary_folder.h"
@@ -14,6 +15,11 @@ namespace lazuli::cli {
 class Delivery {
  public:
   using Path = std::filesystem::path;
+
+  struct Move {
+    Path name;
+    Path path;
+  };
 
   // Removes what deliveries that were killed have left there.
   explicit Delivery(const Path& folder);
@@ -27,6 +33,8 @@ class Delivery {
 
   // The script is made executable. It arrives last, so it never runs on a part of the files.
   void finish(const Path& script = {}) const;
+  // Instead of that: moves each file to a path of its own, over any file there, and through no link.
+  void replace(const std::vector<Move>& moves) const;
 
  private:
   [[nodiscard]] bool is_free(const Path& name) const;

@@ -6,6 +6,7 @@
 #include "base/descriptor.h"
 #include "cli/commands.h"
 #include "cli/exit.h"
+#include "cli/output_folder.h"
 #include "cli/streams.h"
 #include "code/code_place.h"
 #include "code/compile.h"
@@ -13,6 +14,7 @@
 #include "machine/standalone.h"
 #include "packages/library_names.h"
 #include "store/client.h"
+#include "store/output_splitter.h"
 
 namespace lazuli::cli {
 namespace {
@@ -22,6 +24,7 @@ struct EvalOptions {
   ClusterOption cluster;
   bool no_optimise = false;
   std::string cache_folder;
+  std::string output_dir = "out";
   uint64_t memory_bytes = machine::Options().heap.limit_bytes;
   uint64_t nursery_bytes = 0;
   bool stats = false;
@@ -114,8 +117,11 @@ void evaluate(const EvalOptions& options, const Arguments& arguments) {
   for (const code::NamedBlock& block : executable.blocks) settings.blocks.push_back(block.hash);
   settings.heap.nursery_bytes = options.nursery_bytes;
   settings.heap.limit_bytes = options.memory_bytes;
-  machine::Streams streams{
-      .input = input_file(), .output = output_file(), .keeps_input = may_search(executable)};
+  OutputFolder folder(options.output_dir);
+  store::OutputSplitter splitter(print, [&](std::string_view page) { folder.add_page(page); });
+  machine::Streams streams{.input = input_file(),
+                           .output = [&](std::string_view bytes) { splitter.append(bytes); },
+                           .keeps_input = may_search(executable)};
   auto files = options.program.open_files();
   for (const auto& [name, version] : options.program.data_versions())
     files[name] = download(options.cluster, name, version);
@@ -129,6 +135,9 @@ void evaluate(const EvalOptions& options, const Arguments& arguments) {
   } catch (const heap::OutOfMemory& error) {
     throw heap::OutOfMemory("{}", code::name_places(error.what(), executable));
   }
+  folder.add_page(splitter.last_page());
+  folder.add_list(splitter.files());
+  folder.finish();
   if (!options.stats) return;
   tell(
       "compile_seconds {:.4f}\nrun_seconds {:.4f}\ncollection_seconds {:.4f}\nallocated_bytes {}\n"
@@ -148,6 +157,7 @@ void add_eval_command(CLI::App& app, const Arguments& arguments) {
   options->program.add_to(parser);
   add_size_option(parser, "--memory", options->memory_bytes, "Fail if the program holds more than this");
   options->cluster.add_to(parser);
+  add_output_dir_option(parser, options->output_dir);
   parser.add_flag("--stats", options->stats, "Print times and heap counters to standard error");
   parser.add_option("--cache", options->cache_folder, "Keep compiled code here between runs")
       ->type_name("DIR")

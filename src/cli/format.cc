@@ -205,6 +205,8 @@ Json status_json(const store::JobStatus& status) {
           {"submitted_unix_ms", status.submitted_unix_ms()},
           {"input_bytes", status.input_bytes()},
           {"result_bytes", status.result_bytes()},
+          {"files", status.files()},
+          {"file_bytes", status.file_bytes()},
           {"pinned", pinned},
           {"data", data},
           {"progress",
@@ -288,12 +290,12 @@ Table nodes_table(const std::vector<store::NodeState>& nodes) {
 Table jobs_table(const std::vector<store::JobStatus>& jobs) {
   Table rows{{"ID", "USER", "STATE", "SUBMITTED", "TIME", "SIZE", "PROGRAM"}};
   for (const store::JobStatus& job : jobs) {
-    rows.push_back(
-        {id_of(job).substr(0, kShortIdDigits), job.user(), std::string(store::state_name(job.state())),
-         format_date(job.submitted_unix_ms()),
-         job.has_rows() ? "-" : format_seconds(job.stats().run_seconds()),
-         format_bytes(job.input_bytes() + std::max(job.result_bytes(), job.progress().result_bytes())),
-         command_of(job)});
+    rows.push_back({id_of(job).substr(0, kShortIdDigits), job.user(),
+                    std::string(store::state_name(job.state())), format_date(job.submitted_unix_ms()),
+                    job.has_rows() ? "-" : format_seconds(job.stats().run_seconds()),
+                    format_bytes(job.input_bytes() + job.file_bytes() +
+                                 std::max(job.result_bytes(), job.progress().result_bytes())),
+                    command_of(job)});
   }
   if (std::ranges::all_of(jobs, [](const store::JobStatus& job) { return job.label().empty(); })) return rows;
   for (size_t row = 0; row < rows.size(); ++row) {

@@ -101,9 +101,8 @@ void get_job(store::Client& client, const Hash& id, const fs::path& folder) {
   });
   if (job.has_rows()) {
     std::string lines;
-    client.rows(id, [&](const store::JobStatus& row, std::string_view /*output*/) {
-      lines += line_of(row.arguments());
-    });
+    client.rows(id, [&](const store::JobStatus& row, std::string_view /*output*/,
+                        const store::Files& /*files*/) { lines += line_of(row.arguments()); });
     files.rows = delivery.add("rows", lines);
   }
   delivery.append(kScript, run_script(id, job, files));

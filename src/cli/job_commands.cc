@@ -8,6 +8,7 @@
 #include "cli/exit.h"
 #include "cli/format.h"
 #include "cli/job_names.h"
+#include "cli/output_folder.h"
 #include "cli/result_lines.h"
 #include "cli/status_line.h"
 #include "cli/streams.h"
@@ -29,6 +30,9 @@ struct Query {
   bool wait = false;
   bool json = false;
   std::string output;
+  std::string output_dir;
+  bool lists_files = false;
+  std::optional<std::string> file;
 };
 
 struct ListOptions {
@@ -66,10 +70,23 @@ auto printer_for(store::Client& client, const Hash& job, const Query& query) {
   return needs_filter(STDOUT_FILENO, client, job, query) ? print_filtered : print;
 }
 
+void list_files(const store::Files& files, bool as_json) {
+  Json list = Json::array();
+  Table rows{{"PATH", "BYTES"}};
+  for (const store::Files::File& file : files.list()) {
+    list.push_back({{"path", file.path()}, {"size_bytes", file.size_bytes()}});
+    rows.push_back({printable(file.path()), std::to_string(file.size_bytes())});
+  }
+  as_json ? print_json(list) : print_table(rows);
+}
+
 void result(store::Client& client, const Hash& job, const Query& query) {
   if (query.wait) client.wait(job);
-  if (query.json) return print_result_lines(client, job);
-  client.result(job, printer_for(client, job, query));
+  if (query.lists_files) return list_files(client.saved(job).written(), query.json);
+  if (query.json) return print_result_lines(client, job, query.output_dir);
+  const auto show = printer_for(client, job, query);
+  if (!query.file) return print_result(client, job, query.output_dir, show);
+  client.file(job, client.saved(job).written(), std::filesystem::path(*query.file).lexically_normal(), show);
 }
 
 void watch(store::Client& client, const Hash& job, const Query& query) {
@@ -245,6 +262,12 @@ void add_job_commands(CLI::App& app, const Arguments& arguments) {
   reading.parser.add_flag("--json", reading.options->json,
                           "Print a line of JSON for each row of a sweep, saved or not");
   reading.parser.add_flag("--wait", reading.options->wait, "Wait for the job to finish");
+  add_output_dir_option(reading.parser, reading.options->output_dir);
+  reading.parser.add_flag("--files", reading.options->lists_files, "List the files that the job wrote")
+      ->excludes("--output-dir");
+  reading.parser.add_option("--file", reading.options->file, "Print one of those files")
+      ->type_name("PATH")
+      ->excludes("--output-dir", "--files", "--json");
 
   about(Jobs::kOne, app, "watch", "Preview a job's output so far, and follow it", "  lazuli watch $job",
         watch);

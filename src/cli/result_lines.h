@@ -1,11 +1,15 @@
-// What `result --json` prints: a line for each row of a sweep, or one for any other job.
+// What `result` and `run` give: a job's output, or a line of JSON for each row of a sweep, and the files.
 #pragma once
 
 #include "store/client.h"
 
 namespace lazuli::cli {
 
-// Prints every line or none. Then it throws ExitError if any is not of a saved result.
-void print_result_lines(store::Client& client, const Hash& job);
+// The files go to `output_dir` unless that is empty. If they cannot, the rest is still printed.
+void print_result(store::Client& client, const Hash& job, const std::string& output_dir,
+                  const store::Client::Sink& print);
+// Prints every line or none. Then it throws ExitError if any is not of a saved result. Each row's files go to
+// a folder with its number.
+void print_result_lines(store::Client& client, const Hash& job, const std::string& output_dir);
 
 }  // namespace lazuli::cli

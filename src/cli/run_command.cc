@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/exit.h"
 #include "cli/format.h"
+#include "cli/output_folder.h"
 #include "cli/result_lines.h"
 #include "cli/status_line.h"
 #include "cli/streams.h"
@@ -20,6 +21,7 @@ struct RunOptions {
   LayoutOptions layout;
   ServerOptions server;
   std::string trace_file;
+  std::string output_dir = "out";
   bool quiet = false;
 };
 
@@ -120,10 +122,10 @@ void run(const RunOptions& options, const Arguments& arguments) {
   }
   try {
     if (status.has_rows()) {
-      print_result_lines(client, job);
+      print_result_lines(client, job, options.output_dir);
     } else {
       store::require_saved(status);
-      client.result(job, print);
+      print_result(client, job, options.output_dir, print);
     }
   } catch (const store::StoreError& error) {
     rethrow_after_submitting(error, job, client.receipt().repeat_key);
@@ -148,6 +150,7 @@ void add_run_command(CLI::App& app, const Arguments& arguments) {
   parser.add_option("--trace", options->trace_file, "Also write the job's timeline, for Perfetto")
       ->type_name("FILE")
       ->excludes("--each");
+  add_output_dir_option(parser, options->output_dir);
   parser.add_flag("-q,--quiet", options->quiet, "Show neither progress nor the speedup");
   options->layout.add_to(parser);
   options->server.add_memory_to(parser);

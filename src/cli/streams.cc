@@ -71,12 +71,4 @@ std::FILE* input_file() {
   return kFile;
 }
 
-std::FILE* output_file() {
-  static std::FILE* const kFile =
-      fopencookie(nullptr, "w", {.write = [](void* /*cookie*/, const char* data, size_t size) {
-                    return write_output({data, size}) ? static_cast<ssize_t>(size) : 0;
-                  }});
-  return kFile;
-}
-
 }  // namespace lazuli::cli

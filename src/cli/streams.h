@@ -33,6 +33,5 @@ void tell(fmt::format_string<Values...> format, Values&&... values) {
 
 // The same, for code that takes a FILE.
 std::FILE* input_file();
-std::FILE* output_file();
 
 }  // namespace lazuli::cli

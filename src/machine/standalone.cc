@@ -3,10 +3,8 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cerrno>
 #include <condition_variable>
 #include <mutex>
-#include <system_error>
 #include <thread>
 
 #include "base/error.h"
@@ -29,21 +27,19 @@ void interrupt_regularly(const std::stop_token& stop) {
 // A second run prints what the first did, and then perhaps more.
 class Output {
  public:
-  explicit Output(std::FILE* file) : file_(file) {}
+  explicit Output(const Streams& streams) : streams_(streams) {}
 
   void write(std::string_view text) {
     const size_t old_bytes = std::min<uint64_t>(text.size(), written_bytes_ - made_bytes_);
     made_bytes_ += text.size();
     text.remove_prefix(old_bytes);
     written_bytes_ += text.size();
-    if (!text.empty() &&
-        (std::fwrite(text.data(), 1, text.size(), file_) != text.size() || std::fflush(file_) != 0))
-      throw Error("cannot write the output: {}", std::generic_category().message(errno));
+    if (!text.empty()) streams_.output(text);
   }
   void rewind() { made_bytes_ = 0; }
 
  private:
-  std::FILE* file_;
+  const Streams& streams_;
   uint64_t made_bytes_ = 0;  // By this run.
   uint64_t written_bytes_ = 0;
 };
@@ -75,7 +71,7 @@ heap::Statistics evaluate(Header entry, Options options, const Streams& streams)
   // A major collection needs room for a second copy.
   options.heap.limit_bytes = std::min(options.heap.limit_bytes, SystemMemory().limit_bytes() / 3);
   StreamedInput input(streams);
-  Output output(streams.output);
+  Output output(streams);
   for (;;) {
     Machine machine(options, input);
     const std::jthread timer(interrupt_regularly);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdio>
+#include <functional>
 #include <vector>
 
 #include "base/input_file.h"
@@ -12,7 +13,7 @@ namespace lazuli::machine {
 
 struct Streams {
   std::FILE* input;
-  std::FILE* output;
+  std::function<void(std::string_view)> output;  // See Note [Files in the output].
   std::FILE* log = stderr;
   std::vector<const InputFile*> files;  // As in Options::files.
   bool keeps_input = false;  // In a temporary file, so that a run which has read some can be repeated.

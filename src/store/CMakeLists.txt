@@ -1,2 +1,3 @@
 find_package(SQLite3 REQUIRED)
-lazuli_component(store lazuli_base lazuli_syntax lazuli_packages lazuli_net SQLite::SQLite3)
+find_library(ZSTD_LIBRARY zstd REQUIRED)
+lazuli_component(store lazuli_base lazuli_syntax lazuli_packages lazuli_net SQLite::SQLite3 ${ZSTD_LIBRARY})

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "store/chunks.h"
 #include "store/encoding.h"
 #include "store/limits.h"
 
@@ -73,12 +74,16 @@ void ChunkWriter::append(std::string_view bytes) {
 }
 
 void ChunkWriter::send(std::string chunk) {
+  const size_t plain_bytes = chunk.size();
+  if (stream_ != Stream::kInput) chunk = compress_chunk(std::move(chunk));
+  manifest_.set_spared_bytes(manifest_.spared_bytes() + plain_bytes - chunk.size());
   manifest_.add_chunks(bytes_of(Hash::of(chunk)));
   Request& request = queue_->unsent.emplace_back(blank_);
   PutChunk& put = stream_ == Stream::kInput ? *request.mutable_put_input() : *request.mutable_put_result();
   put.set_folder(manifest_.folder());
   put.set_data(std::move(chunk));
   put.set_index(manifest_.chunks_size() - 1);
+  if (stream_ == Stream::kResult) put.set_plain_bytes(plain_bytes);
   ++queue_->unstored;
   if (queue_->senders == kWindowChunks) return;
   ++queue_->senders;

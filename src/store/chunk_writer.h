@@ -1,4 +1,5 @@
-// Cuts a stream into chunks, sends a few at a time, and builds its manifest. One thread.
+// Cuts a stream into chunks, compresses a result's, sends a few at a time, and builds its manifest. One
+// thread.
 //
 // The cuts depend only on the bytes, so two roots of a job write the same chunks.
 #pragma once
@@ -14,7 +15,7 @@ namespace lazuli::store {
 
 class ChunkWriter {
  public:
-  enum class Stream : uint8_t { kInput, kResult };
+  enum class Stream : uint8_t { kInput, kResult, kPages };
 
   // `on_room` is called, from the executor, whenever has_room becomes true again.
   ChunkWriter(Executor& executor, ReplicaCaller& caller, Stream stream, std::string folder, Duration patience,

@@ -4,8 +4,10 @@
 #include <atomic>
 
 #include "net/socket_transport.h"
+#include "store/chunks.h"
 #include "store/encoding.h"
 #include "store/limits.h"
+#include "store/output_splitter.h"
 #include "store/records/backup_file.h"
 #include "store/row_ids.h"
 #include "store/session.h"
@@ -137,10 +139,35 @@ JobStatus Client::wait(const Hash& job, const Observer& observer) {
   return impl_->run(impl_->session().wait(job, observer));
 }
 
-void Client::result(const Hash& job, const Sink& sink) {
+Manifest Client::saved(const Hash& job) { return impl_->run(impl_->session().saved(job)); }
+
+void Client::result(const Hash& job, const Manifest& saved, const Sink& sink) {
   Spool spool;
-  impl_->run(impl_->session().result(job, [&](std::string_view bytes) { spool.append(bytes); }));
+  impl_->run(impl_->session().download(job, ChunkWriter::Stream::kResult, saved,
+                                       [&](std::string_view bytes) { spool.append(bytes); }));
   spool.replay(sink);
+}
+
+void Client::file(const Hash& job, Files files, const std::string& path, const Sink& sink) {
+  const auto found = std::ranges::find(files.list(), path, &Files::File::path);
+  if (found == files.list().end())
+    reject("job {} wrote no file \"{}\": `--files` lists them", job.hex(), path);
+  const Files::File wanted = *found;
+  files.clear_list();
+  *files.add_list() = wanted;
+  Spool spool;
+  pages(job, files, [&](std::string_view page) {
+    for_each_piece(page, [&](uint32_t number, std::string_view bytes) {
+      if (number == wanted.number()) spool.append(bytes);
+    });
+  });
+  spool.replay(sink);
+}
+
+void Client::pages(const Hash& job, const Files& files, const Sink& sink) {
+  const Manifest wanted = pages_of(files);
+  if (wanted.chunks().empty()) return sink(wanted.tail());
+  impl_->run(impl_->session().download(job, ChunkWriter::Stream::kPages, wanted, sink));
 }
 
 void Client::rows(const Hash& sweep, const RowSink& sink) { impl_->run(impl_->session().rows(sweep, sink)); }

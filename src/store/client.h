@@ -80,7 +80,7 @@ class Client {
  public:
   using Sink = std::function<void(std::string_view)>;
   // A row's status has only its id, its own words as `arguments`, its state and its error.
-  using RowSink = std::function<void(const JobStatus& row, std::string_view output)>;
+  using RowSink = std::function<void(const JobStatus& row, std::string_view output, const Files& files)>;
   using Observer = std::function<void(const JobStatus&)>;
 
   explicit Client(const net::ClusterConfig& config);
@@ -98,9 +98,13 @@ class Client {
   // Returns as soon as the job is saved, failed or cancelled, and outlasts any outage of the store. Calls
   // `observer`, if set, about four times a second until then.
   JobStatus wait(const Hash& job, const Observer& observer = {});
-  // Calls `sink` only once all of the result has been fetched and checked. Throws kRejected, with the job's
-  // error, unless it is saved. After wait(), a short result needs no further request.
-  void result(const Hash& job, const Sink& sink);
+  // Throws kRejected, with the job's error, unless it is saved. After wait(), it needs no further request.
+  Manifest saved(const Hash& job);
+  // These two call `sink` only once all has been fetched and checked. The first gives standard output.
+  void result(const Hash& job, const Manifest& saved, const Sink& sink);
+  void file(const Hash& job, Files files, const std::string& path, const Sink& sink);
+  // Gives each page that those files have a part in, checked, as it comes.
+  void pages(const Hash& job, const Files& files, const Sink& sink);
   // Gives a sweep's rows in order, each as it is now, with its whole result if it is saved.
   void rows(const Hash& sweep, const RowSink& sink);
   // Like wait(), but also gives `sink` the job's output so far, and then as it comes.

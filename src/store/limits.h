@@ -24,7 +24,10 @@ inline constexpr uint64_t kMaxInputBytes = uint64_t{4} << 30;
 inline constexpr size_t kMaxRows = 1'000'000;  // Of a sweep.
 inline constexpr size_t kMaxRowsBytes = size_t{64} << 20;
 inline constexpr size_t kMaxDataOfJob = 64;  // Names.
-inline constexpr uint64_t kMaxResultBytes = uint64_t{4} << 30;
+// Before compression, and with its files. Its manifest then has 36 MB.
+inline constexpr uint64_t kMaxResultBytes = uint64_t{1} << 40;
+inline constexpr size_t kMaxFiles = 100'000;
+inline constexpr size_t kMaxPathBytes = 1000;
 inline constexpr size_t kMaxErrorBytes = size_t{1} << 20;  // A longer message is cut short.
 inline constexpr size_t kMaxTraceBytes = size_t{48} << 20;
 

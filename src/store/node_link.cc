@@ -75,8 +75,8 @@ void NodeLink::Impl::answer_output(const Incoming& incoming) {
   const RootPointer root = find(Hash::from_bytes(request.job()));
   Reply reply;
   reply.set_running(root && root->result);
-  if (reply.running() && root->result->size_bytes() > request.offset())
-    *reply.mutable_result() = root->result->so_far();
+  if (reply.running() && root->result->output().size_bytes() > request.offset())
+    *reply.mutable_result() = root->result->output().so_far();
   rpc_.reply(incoming, reply);
 }
 
@@ -154,11 +154,9 @@ NodeLink::Impl::RootPointer NodeLink::Impl::add_root(const RootOrder& order) {
   root->order.set_lease(without_log(earlier));
   root->earlier = earlier;
   root->earlier.set_log(shortened(earlier.log()));
-  root->result.emplace(executor_, caller_, ChunkWriter::Stream::kResult, order.job(), ReplicaCaller::kForever,
-                       [this, job] {
-                         if (running(job)) listener_.on_result_room(job, executor_.now());
-                       });
-  root->result->stamp(order.epoch());
+  root->result.emplace(executor_, caller_, order, [this, job] {
+    if (running(job)) listener_.on_result_room(job, executor_.now());
+  });
   executor_.spawn(keep_reporting(job, root));
   return root;
 }
@@ -255,7 +253,7 @@ void NodeLink::Impl::report(const Hash& job, Root& root, News news) {
   *attempt.mutable_spent() = root.meter.spent();
   *attempt.mutable_stats() = totals(root);
   *attempt.mutable_progress() = root.progress;
-  if (root.result) attempt.mutable_progress()->set_result_bytes(root.result->size_bytes());
+  if (root.result) attempt.mutable_progress()->set_result_bytes(root.result->output().size_bytes());
   for (const net::Address& replica : caller_.replicas()) rpc_.notify(net::Peer::any_at(replica), request);
 }
 
@@ -324,10 +322,10 @@ Task<> NodeLink::Impl::leave_remains(Hash job, RootPointer root) {
     co_await executor_.sleep(kPollInterval);
   if (!root->last_trace) give_trace(*root, {});
   // Once the store has the manifest, a missing chunk ends a `watch`.
-  while (root->result && root->result->is_sending()) co_await executor_.sleep(kPollInterval);
-  if (root->result && root->result->size_bytes() > 0) {
+  while (root->result && root->result->output().is_sending()) co_await executor_.sleep(kPollInterval);
+  if (root->result && root->result->output().size_bytes() > 0) {
     Attempt remains;
-    *remains.mutable_output() = root->result->so_far();
+    *remains.mutable_output() = root->result->output().so_far();
     co_await store_remains(job, *root, std::move(remains));
   }
   if (!root->last_trace.value_or("").empty()) {
@@ -476,11 +474,21 @@ void NodeLink::report(const Hash& job, const Stats& stats, const Progress& progr
 void NodeLink::write_result(const Hash& job, std::string_view bytes) {
   const Impl::RootPointer root = impl_->running(job);
   if (!root || !root->result) return;
-  if (root->result->size_bytes() + bytes.size() <= kMaxResultBytes) return root->result->append(bytes);
+  Blame blame = Blame::kCluster;
+  std::string message;
+  if (root->result->stream_bytes() + bytes.size() > kMaxResultBytes) {
+    message = fmt::format("{} of {} GiB", kLargeResultMessage, kMaxResultBytes >> 30);
+  } else {
+    try {
+      return root->result->append(bytes);
+    } catch (const Error& error) {
+      blame = Blame::kProgram;
+      message = error.what();
+    }
+  }
   impl_->executor_.after(
       {}, [this, job] { impl_->listener_.stop_root(job, /*has_ended=*/true, impl_->executor_.now()); });
-  fail(job, Blame::kCluster, fmt::format("{} of {} GiB", kLargeResultMessage, kMaxResultBytes >> 30),
-       root->stats);
+  fail(job, blame, message, root->stats);
 }
 
 bool NodeLink::result_has_room(const Hash& job) const {

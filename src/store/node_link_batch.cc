@@ -115,7 +115,7 @@ Task<> NodeLink::Impl::save_batch(Request request, std::vector<RootPointer> rows
     if (find(job) == root) roots_.erase(job);
     if (!is_stored) continue;
     listener_.on_saved(job, executor_.now());
-    if (!root->result || root->result->size_bytes() == 0) continue;
+    if (!root->result || root->result->output().size_bytes() == 0) continue;
     ended_[job] = root;
     executor_.spawn(leave_remains(job, root));
   }

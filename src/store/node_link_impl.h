@@ -3,11 +3,11 @@
 
 #include <map>
 
-#include "store/chunk_writer.h"
 #include "store/encoding.h"
 #include "store/job_meter.h"
 #include "store/membership.h"
 #include "store/node_link.h"
+#include "store/result_writer.h"
 #include "store/witness.h"
 
 namespace lazuli::store {
@@ -42,7 +42,7 @@ class NodeLink::Impl {
     Time started;
     Time reported;
     JobMeter meter;
-    std::optional<ChunkWriter> result;
+    std::optional<ResultWriter> result;
     Stats stats;
     Progress progress;
     bool saving = false;

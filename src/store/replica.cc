@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/chunks.h"
+
 namespace lazuli::store {
 namespace {
 
@@ -263,9 +265,10 @@ Task<Reply> Replica::answer_about_data(const net::Identity& identity, const Data
     Reply chunk = co_await jobs_.result_chunk(identity, request.copy().chunk());
     PutChunk put;
     put.set_folder(request.copy().nonce());
-    put.set_data(std::move(*chunk.mutable_data(0)));
+    put.set_data(expand_chunk(std::move(*chunk.mutable_data(0)), request.copy().plain_bytes()));
+    chunk.set_data(0, bytes_of(Hash::of(put.data())));
     co_await submissions_.put_input(identity, put);
-    co_return Reply();
+    co_return chunk;
   }
   co_return co_await data_.answer(identity, request);
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "store/chunks.h"
 #include "store/encoding.h"
 #include "store/limits.h"
 #include "store/repeats.h"
@@ -215,10 +216,12 @@ Task<JobStatus> Session::wait(Hash job, Client::Observer observer) {
   }
 }
 
-Task<> Session::fetch_chunk(Hash job, ChunkWriter::Stream stream, uint64_t index, Future<Reply> reply) {
+Task<> Session::fetch_chunk(Hash job, ChunkWriter::Stream stream, const Manifest& manifest, int index,
+                            Future<Reply> reply) {
   Request request;
   request.mutable_get_result()->set_job(bytes_of(job));
   request.mutable_get_result()->set_index(index);
+  request.mutable_get_result()->set_hash(manifest.chunks(index));
   request.mutable_get_result()->set_of_input(stream == ChunkWriter::Stream::kInput);
   request.mutable_get_result()->set_followed(follows(job));
   return transfer(job, std::move(request), std::move(reply));
@@ -232,44 +235,47 @@ Task<> Session::transfer(Hash job, Request request, Future<Reply> reply) {
   }
 }
 
-Task<> Session::result(Hash job, Client::Sink sink) {
-  if (is_sweep(job)) {
-    require_saved((co_await get_status(job, false, follows(job))).jobs(0));
-    const Client::RowSink give_output = [&sink](const JobStatus& row, std::string_view output) {
-      require_saved(row);
-      sink(output);
-    };
-    co_return co_await rows(job, give_output);
-  }
+Task<Manifest> Session::saved(Hash job) {
   if (last_saved_.jobs().empty() || last_saved_.jobs(0).id() != job.view()) {
     const JobStatus seen = (co_await get_status(job, false, follows(job))).jobs(0);
     require_saved(seen);
   }
-  const Reply saved = std::exchange(last_saved_, {});
-  co_await download(job, ChunkWriter::Stream::kResult, saved.result(), std::move(sink));
+  require_single(job);
+  co_return std::exchange(last_saved_, {}).result();
+}
+
+Task<> Session::result(Hash job, Client::Sink sink) {
+  co_await download(job, ChunkWriter::Stream::kResult, co_await saved(job), std::move(sink));
 }
 
 Task<> Session::download(Hash job, ChunkWriter::Stream stream, Manifest manifest, Client::Sink sink) {
-  return for_each_chunk(std::move(manifest), std::bind_front(&Session::fetch_chunk, this, job, stream),
-                        std::move(sink));
+  co_await read_chunks(manifest,
+                       std::bind_front(&Session::fetch_chunk, this, job, stream, std::cref(manifest)),
+                       std::move(sink));
 }
 
-Task<> Session::for_each_chunk(Manifest manifest, std::function<Task<>(int, Future<Reply>)> ask_about,
-                               Client::Sink sink) {
+Task<> Session::for_each_chunk(int chunks, Asker ask_about, std::function<void(int, Reply&)> take) {
   std::deque<Future<Reply>> ahead;
   int asked = 0;
-  for (const std::string& hash : manifest.chunks()) {
-    while (asked < manifest.chunks_size() && ahead.size() < kChunksAhead) {
+  for (int index = 0; index < chunks; ++index) {
+    while (asked < chunks && ahead.size() < kChunksAhead) {
       executor_.spawn(ask_about(asked++, ahead.emplace_back(executor_)));
     }
-    const Reply reply = co_await ahead.front();
+    Reply reply = co_await ahead.front();
     ahead.pop_front();
     if (failed(reply)) throw error_of(reply);
-    if (!sink) continue;
-    if (Hash::of(reply.data(0)).view() != hash) unavailable("a part of the job's data arrived damaged");
-    sink(reply.data(0));
+    if (take) take(index, reply);
   }
-  if (sink) sink(manifest.tail());
+}
+
+Task<> Session::read_chunks(const Manifest& manifest, Asker ask_about, Client::Sink sink) {
+  const auto take = [&](int index, Reply& reply) {
+    if (Hash::of(reply.data(0)).view() != manifest.chunks(index))
+      unavailable("a part of the job's data arrived damaged");
+    sink(expand_chunk(std::move(*reply.mutable_data(0)), plain_bytes_of(manifest, index)));
+  };
+  co_await for_each_chunk(manifest.chunks_size(), std::move(ask_about), take);
+  sink(manifest.tail());
 }
 
 Task<JobStatus> Session::watch(Hash job, Client::Sink sink, Client::Observer observer) {

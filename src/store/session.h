@@ -39,6 +39,7 @@ class Session : public net::Process {
   Task<Hash> resume(Hash job, JobLimits limits, std::string key);
   Task<JobStatus> status(Hash job);
   Task<JobStatus> wait(Hash job, Client::Observer observer);
+  Task<Manifest> saved(Hash job);
   // Gives each piece, checked, as it comes: the caller holds them back until this returns.
   Task<> result(Hash job, Client::Sink sink);
   Task<> download(Hash job, ChunkWriter::Stream stream, Manifest manifest, Client::Sink sink);
@@ -86,11 +87,14 @@ class Session : public net::Process {
   Task<std::pair<Hash, JobRecord>> find_work(Hash job, Commit resuming);
   Task<> choose_origin(std::string user, Commit& commit);
   Task<> send_commit(Request request, Hash job);
-  Task<> fetch_chunk(Hash job, ChunkWriter::Stream stream, uint64_t index, Future<Reply> reply);
+  Task<> fetch_chunk(Hash job, ChunkWriter::Stream stream, const Manifest& manifest, int index,
+                     Future<Reply> reply);
   Task<> transfer(Hash job, Request request, Future<Reply> reply);
-  // Has several requests under way. If there is a sink, it gets the chunks in their replies, and the tail.
-  Task<> for_each_chunk(Manifest manifest, std::function<Task<>(int, Future<Reply>)> ask_about,
-                        Client::Sink sink);
+  using Asker = std::function<Task<>(int, Future<Reply>)>;
+  // Has several requests under way, and takes their replies in order.
+  Task<> for_each_chunk(int chunks, Asker ask_about, std::function<void(int, Reply&)> take = {});
+  // The sink gets the chunks in those replies, and the tail.
+  Task<> read_chunks(const Manifest& manifest, Asker ask_about, Client::Sink sink);
   Task<Manifest> copy_result(Hash job, std::string nonce);
   Task<Reply> get_status(Hash job, bool linger, bool followed);
   // It, or its sweep.

@@ -1,5 +1,7 @@
 // A client's side of stored data: see services/data_service.h.
+#include "store/chunks.h"
 #include "store/encoding.h"
+#include "store/limits.h"
 #include "store/session.h"
 
 namespace lazuli::store {
@@ -40,18 +42,25 @@ Task<DataVersion> Session::put(NewData data) {
 
 Task<Manifest> Session::copy_result(Hash job, std::string nonce) {
   require_single(job);
-  const Reply saved = co_await get_status(job, false, false);
-  require_saved(saved.jobs(0));
-  const auto copy_chunk = [this, job, nonce](int index, Future<Reply> reply) {
+  const Reply reply = co_await get_status(job, false, false);
+  require_saved(reply.jobs(0));
+  const Manifest& result = reply.result();
+  if (result.size_bytes() > kMaxInputBytes)
+    refuse("the result is over the limit of {} GiB for stored data", kMaxInputBytes >> 30);
+  const auto copy_chunk = [&](int index, Future<Reply> answer) {
     Request request;
     DataRequest::Copy& copy = *request.mutable_data()->mutable_copy();
     copy.set_nonce(nonce);
     copy.mutable_chunk()->set_job(bytes_of(job));
-    copy.mutable_chunk()->set_index(index);
-    return transfer({}, std::move(request), std::move(reply));
+    copy.mutable_chunk()->set_hash(result.chunks(index));
+    copy.set_plain_bytes(plain_bytes_of(result, index));
+    return transfer({}, std::move(request), std::move(answer));
   };
-  Manifest manifest = saved.result();
-  co_await for_each_chunk(manifest, copy_chunk, nullptr);
+  Manifest manifest;
+  const auto take = [&](int /*index*/, Reply& answer) { manifest.add_chunks(answer.data(0)); };
+  co_await for_each_chunk(result.chunks_size(), copy_chunk, take);
+  manifest.set_size_bytes(result.size_bytes());
+  manifest.set_tail(result.tail());
   manifest.set_folder(nonce);
   co_return manifest;
 }
@@ -93,7 +102,7 @@ Task<> Session::read_data(DataVersion data, std::optional<Hash> job, Client::Sin
     read.set_hash(manifest.chunks(index));
     return transfer({}, request, std::move(reply));
   };
-  co_await for_each_chunk(manifest, read_chunk, std::move(sink));
+  co_await read_chunks(manifest, read_chunk, std::move(sink));
 }
 
 }  // namespace lazuli::store

@@ -61,7 +61,7 @@ Task<Hash> Session::resume(Hash job, JobLimits limits, std::string key) {
   try {
     for (int index = 0; index < old.input().chunks_size(); ++index) {
       const Future<Reply> fetched(executor_);
-      co_await fetch_chunk(source, ChunkWriter::Stream::kInput, index, fetched);
+      co_await fetch_chunk(source, ChunkWriter::Stream::kInput, old.input(), index, fetched);
       const Reply chunk = co_await fetched;
       if (failed(chunk)) throw error_of(chunk);
       if (Hash::of(chunk.data(0)).view() != old.input().chunks(index))

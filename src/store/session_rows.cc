@@ -1,19 +1,18 @@
 // A client's side of sweeps: see Note [Rows].
+#include "store/chunks.h"
 #include "store/encoding.h"
 #include "store/session.h"
 
 namespace lazuli::store {
 
 Task<> Session::upload_pages(std::vector<std::string> pages, std::string nonce) {
-  Manifest listed;
-  for (size_t page = 0; page < pages.size(); ++page) listed.add_chunks();
   const auto send = [&](int page, Future<Reply> reply) {
     Request request;
     request.mutable_put_input()->set_folder(nonce);
     request.mutable_put_input()->set_data(std::move(pages.at(page)));
     return transfer({}, std::move(request), std::move(reply));
   };
-  co_await for_each_chunk(std::move(listed), send, nullptr);
+  co_await for_each_chunk(static_cast<int>(pages.size()), send);
 }
 
 Task<> Session::rows(Hash sweep, Client::RowSink sink) {
@@ -26,8 +25,8 @@ Task<> Session::rows(Hash sweep, Client::RowSink sink) {
     Reply page = co_await caller_.call(request, patience_for(sweep, kPatience));
     for (int i = 0; i < page.jobs_size(); ++i) {
       JobStatus& row = *page.mutable_jobs(i);
-      if (page.results(i).chunks().empty()) {
-        sink(row, page.results(i).tail());
+      if (all_chunks(page.results(i)).empty()) {
+        sink(row, page.results(i).tail(), page.results(i).written());
         continue;
       }
       // Its own status finds out whether it has lost a chunk.
@@ -37,7 +36,7 @@ Task<> Session::rows(Hash sweep, Client::RowSink sink) {
       std::string output;
       const Client::Sink gather = [&output](std::string_view bytes) { output += bytes; };
       if (row.state() == SAVED) co_await download(id, ChunkWriter::Stream::kResult, own.result(), gather);
-      sink(row, output);
+      sink(row, output, own.result().written());
     }
     wanted.set_first(wanted.first() + page.jobs_size());
     more = page.more();

@@ -52,8 +52,8 @@ constexpr auto kFeatures = std::to_array<Feature>({
      " Data.Text.Array Data.Text.Foreign Data.Text.Internal Data.Text.Unsafe Data.HashMap.Internal"
      " Data.HashSet.Internal ",
      "", "use the public module"},
-    {"files other than attached ones", " System.Directory System.Process ",
-     " writeFile appendFile openFile withFile ", "use `readFile` with `--file`, and standard output"},
+    {"folders, processes, and handles that read files", " System.Directory System.Process ",
+     " ReadMode ReadWriteMode ", "use `readFile` with `--file`, and `writeFile`"},
     {"the foreign function interface (FFI)", " Foreign ", "",
      "use `Data.Bits`, `Data.Word` and unboxed arrays"},
     {"numbers and strings as types", " GHC.TypeLits GHC.TypeNats ", " KnownNat natVal ",

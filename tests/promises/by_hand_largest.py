@@ -1,4 +1,4 @@
-"""An input and a result of exactly 4 GiB, the most that the manual allows.
+"""An input of exactly 4 GiB, the most that the manual allows, and a result as large.
 
 They need 13 GiB of disk, 20 GiB of memory and some minutes, so pytest takes this file only when it is named.
 """

@@ -1,5 +1,7 @@
 #include "simulation/cluster.h"
 
+#include "store/chunks.h"
+
 #include <algorithm>
 
 #include "code/code_place.h"
@@ -102,7 +104,14 @@ store::Task<> Cluster::follow_job(store::Session& session, store::JobLimits limi
   status_ = co_await session.wait(job, {});
   answer_.error = status_.error();
   if (status_.state() == store::SAVED) {
-    co_await session.result(job, [&](std::string_view piece) { answer_.output += piece; });
+    using Stream = store::ChunkWriter::Stream;
+    const store::Manifest saved = co_await session.saved(job);
+    co_await session.download(job, Stream::kResult, saved,
+                              [&](std::string_view piece) { answer_.output += piece; });
+    std::vector<std::string> pages;
+    co_await session.download(job, Stream::kPages, store::pages_of(saved.written()),
+                              [&](std::string_view page) { pages.emplace_back(page); });
+    answer_.files = contents_of(saved.written(), pages);
   }
   is_answered_ = true;
 }

@@ -1,15 +1,28 @@
 #include "simulation/program.h"
 
 #include <cstdio>
-#include <cstdlib>
 #include <map>
 
 #include "cli/sources.h"
 #include "code/compile.h"
 #include "code/loader.h"
 #include "machine/standalone.h"
+#include "store/output_splitter.h"
 
 namespace lazuli::simulation {
+
+std::map<std::string, std::string> contents_of(const store::Files& files,
+                                               const std::vector<std::string>& pages) {
+  std::map<uint32_t, std::string> by_number;
+  for (const std::string& page : pages)
+    store::for_each_piece(page, [&](uint32_t number, std::string_view bytes) { by_number[number] += bytes; });
+  std::map<std::string, std::string> by_path;
+  for (const store::Files::File& file : files.list()) {
+    LAZULI_CHECK(by_number[file.number()].size() == file.size_bytes());
+    by_path[file.path()] = by_number[file.number()];
+  }
+  return by_path;
+}
 
 Program Program::compile(const std::filesystem::path& main_file, std::vector<std::string> arguments) {
   static std::map<std::filesystem::path, code::Executable> compiled;
@@ -34,21 +47,22 @@ Program Program::compile(const std::filesystem::path& main_file, std::vector<std
 }
 
 Answer Program::evaluate(bool searches_in_order) const {
-  char* buffer = nullptr;
-  size_t size = 0;
-  std::FILE* output = open_memstream(&buffer, &size);
   std::FILE* log = std::fopen("/dev/null", "w");
   Answer answer;
+  std::vector<std::string> pages;
+  store::OutputSplitter splitter([&](std::string_view bytes) { answer.output += bytes; },
+                                 [&](std::string_view page) { pages.emplace_back(page); });
+  const auto output = [&](std::string_view bytes) { splitter.append(bytes); };
   try {
     machine::evaluate(code::Loader::instance().load(executable),
                       {.arguments = arguments, .board = {.is_in_order = searches_in_order}},
                       {stdin, output, log});
+    pages.push_back(splitter.last_page());
+    answer.files = contents_of(splitter.files(), pages);
   } catch (const Error& error) {
-    answer.error = error.what();
+    answer = {.error = error.what()};
   }
-  LAZULI_CHECK(std::fclose(output) == 0 && std::fclose(log) == 0);
-  if (answer.error.empty()) answer.output.assign(buffer, size);
-  std::free(buffer);  // NOLINT(cppcoreguidelines-no-malloc)
+  LAZULI_CHECK(std::fclose(log) == 0);
   return answer;
 }
 

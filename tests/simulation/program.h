@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -13,9 +14,14 @@ namespace lazuli::simulation {
 struct Answer {
   std::string output;
   std::string error;  // If there is one, the output is empty.
+  std::map<std::string, std::string> files;
 
   bool operator==(const Answer&) const = default;
 };
+
+// By path.
+std::map<std::string, std::string> contents_of(const store::Files& files,
+                                               const std::vector<std::string>& pages);
 
 struct Program {
   // Throws Error.

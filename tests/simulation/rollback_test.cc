@@ -235,6 +235,20 @@ TEST(Snapshots, OutputIsNeitherLostNorRepeated) {
   EXPECT_GT(rollbacks(trial), 4);
 }
 
+TEST(Snapshots, NorIsAnyPartOfAFile) {
+  const Program program = Program::compile(fs::path(LAZULI_SOURCE_DIR) / "tests/simulation/Writing.hs", {});
+  Trial trial(program, 3, 1ms);
+  while (await_snapshots(trial, 3)) {
+    trial.network().run_for(100ms);
+    if (trial.root()) replace_all_nodes(trial, 3);
+  }
+  trial.finish();
+  EXPECT_TRUE(trial.answer() == program.evaluate());
+  EXPECT_EQ(trial.answer().files.size(), 9);
+  EXPECT_EQ(trial.answer().files.at("all/lines").size(), 1'750'000);
+  EXPECT_GT(rollbacks(trial), 2);
+}
+
 TEST(Snapshots, ASlowRootHandsItsJobOver) {
   const Program program = workload("share", {"rounds", "1", "8", "30"});
   const auto time = [&](size_t steps_from_root) {

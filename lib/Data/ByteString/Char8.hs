@@ -16,6 +16,7 @@ module Data.ByteString.Char8
   , readInt, readInteger
     -- * Input and output
   , getContents, getLine, readFile, interact, putStr, putStrLn, hGetContents, hGetLine, hPutStr, hPutStrLn
+  , writeFile, appendFile
   ) where
 
 import Control.DeepSeq (NFData (..))
@@ -25,13 +26,14 @@ import Data.Maybe (fromMaybe, isJust)
 import Lazuli.Array (UArray, accumArray, assocs)
 import Lazuli.Base (IsString (..), Located)
 import Lazuli.ByteString
+import Lazuli.Files (IOMode (..), writeWith)
 import Lazuli.Handle
 import Lazuli.Monad (Semigroup (..), stimesMonoid)
 import Lazuli.Prim (andInt, unsafeChr)
 import Prelude hiding
-  ( all, any, break, concat, drop, dropWhile, elem, filter, foldl, foldr, getContents, getLine, head, init, interact
-  , last, length, lines, map, notElem, null, putStr, putStrLn, readFile, replicate, reverse, span, splitAt, tail, take
-  , takeWhile, unlines, unwords, words, zip, zipWith
+  ( all, any, appendFile, break, concat, drop, dropWhile, elem, filter, foldl, foldr, getContents, getLine, head, init
+  , interact, last, length, lines, map, notElem, null, putStr, putStrLn, readFile, replicate, reverse, span, splitAt
+  , tail, take, takeWhile, unlines, unwords, words, writeFile, zip, zipWith
   )
 
 infixr 5 `cons`
@@ -299,3 +301,7 @@ hGetLine = reading getLine
 hPutStr, hPutStrLn :: Handle -> ByteString -> IO ()
 hPutStr handle text = writing (putStr text) (logRaw text) handle
 hPutStrLn handle text = writing (putStrLn text) (logRaw (snoc text '\n')) handle
+
+writeFile, appendFile :: FilePath -> ByteString -> IO ()
+writeFile path = writeWith WriteMode path . putStr
+appendFile path = writeWith AppendMode path . putStr

@@ -8,7 +8,7 @@ module Data.ByteString.Lazy
     -- * Parts
   , take, drop, splitAt
     -- * Input and output
-  , getContents, readFile, interact, putStr, hPut, hPutStr
+  , getContents, readFile, interact, putStr, hPut, hPutStr, writeFile, appendFile
   ) where
 
 import Control.DeepSeq (NFData (..))
@@ -20,9 +20,12 @@ import Data.Word (Word8)
 import Lazuli.Base (IsString (..), Located)
 import Lazuli.ByteString (inputPieces, rawPieces)
 import Lazuli.Chunks (ByteString (..))
+import Lazuli.Files (IOMode (..), writeWith)
 import Lazuli.Handle (Handle)
 import Prelude hiding
-  (concat, drop, filter, foldr, getContents, interact, length, map, null, putStr, readFile, splitAt, take)
+  ( appendFile, concat, drop, filter, foldr, getContents, interact, length, map, null, putStr, readFile, splitAt, take
+  , writeFile
+  )
 
 infixr 5 `cons`
 infixl 5 `snoc`
@@ -163,3 +166,7 @@ putStr = mapM_ Strict.putStr . toChunks
 hPut, hPutStr :: Handle -> ByteString -> IO ()
 hPut handle = mapM_ (Strict.hPut handle) . toChunks
 hPutStr = hPut
+
+writeFile, appendFile :: FilePath -> ByteString -> IO ()
+writeFile path = writeWith WriteMode path . putStr
+appendFile path = writeWith AppendMode path . putStr

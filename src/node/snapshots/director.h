@@ -19,6 +19,7 @@
 #include "node/snapshots/gathering.h"
 #include "policy/slow_root.h"
 #include "policy/snapshots.h"
+#include "store/chunks.h"
 
 namespace lazuli::node {
 
@@ -41,7 +42,7 @@ class Director {
   // It was to resume another job, and can use none of its snapshots.
   [[nodiscard]] bool has_lost_inheritance() const { return has_lost_inheritance_; }
   // The output that is in the store already, and how much of that the run will print again.
-  [[nodiscard]] uint64_t stored_bytes() const { return source_.output().size_bytes(); }
+  [[nodiscard]] uint64_t stored_bytes() const { return store::stream_bytes_of(source_.output()); }
   [[nodiscard]] uint64_t repeated_bytes() const { return stored_bytes() - source_.printed_bytes(); }
   // Whether the other nodes should hear at once of what the tree's cut has become.
   bool take_news() { return std::exchange(has_news_, false); }

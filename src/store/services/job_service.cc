@@ -1,5 +1,6 @@
 #include "store/services/job_service.h"
 
+#include "store/chunks.h"
 #include "store/services/mending.h"
 #include "store/services/remains.h"
 
@@ -65,7 +66,7 @@ Task<JobView> JobService::look_up_whole(const net::Identity& identity, Hash id, 
   const auto is_here = [&](const std::string& hash) {
     return ledger_.summary(key_of(Kind::kChunk, id, hash)).has_value();
   };
-  if (!seen.outcome || std::ranges::all_of(seen.outcome->result().chunks(), is_here)) co_return seen;
+  if (!seen.outcome || std::ranges::all_of(all_chunks(seen.outcome->result()), is_here)) co_return seen;
   bool is_stale = false;
   co_await succeeds(renew_if_lost(id, seen, is_stale));
   if (is_stale) seen = co_await look_up(identity, id, followed);
@@ -95,6 +96,8 @@ JobStatus JobService::status_of(const Hash& id, const JobRecord& job, const std:
     status.set_error(outcome->error());
     status.set_cluster_failure(outcome->kind() == Outcome::CLUSTER_FAILURE);
     status.set_result_bytes(outcome->result().size_bytes());
+    status.set_files(outcome->result().written().list_size());
+    status.set_file_bytes(file_bytes_of(outcome->result()));
     *status.mutable_stats() = outcome->stats();
   } else if (lease) {
     status.set_state(RUNNING);
@@ -183,7 +186,8 @@ Task<std::optional<std::string>> JobService::find_chunk(const Manifest& manifest
   std::optional<Record> chunk =
       co_await quorum_.fetch(key_of(Kind::kChunk, folder, manifest.chunks(static_cast<int>(index))));
   if (!chunk) co_return std::nullopt;
-  co_return std::move(*chunk->mutable_value());
+  co_return expand_chunk(std::move(*chunk->mutable_value()),
+                         plain_bytes_of(manifest, static_cast<int>(index)));
 }
 
 Task<Reply> JobService::chunk_of(const Manifest& manifest, uint64_t index) {
@@ -205,7 +209,8 @@ Task<> JobService::put_result(PutChunk& request) {
   if (!failure) {
     std::vector<Record> records;
     records.push_back(chunk_record(id, std::move(*request.mutable_data())));
-    records.push_back(place_record(records.front(), request.index()));
+    if (request.plain_bytes() > 0)
+      records.push_back(place_record(records.front(), request.index(), request.plain_bytes()));
     co_return co_await quorum_.write(std::move(records));
   }
   co_await settle(quorum_, id, *failure);
@@ -243,11 +248,15 @@ Task<Reply> JobService::result_chunk(const net::Identity& identity, const GetChu
   if (!view.records.empty()) deleted_job(id);
   if (!request.followed() && !may_show(view, job)) throw_uncertain();
   if (request.of_input()) co_return co_await chunk_of(job.input(), request.index());
-  std::optional<Outcome> outcome = ledger_.get_as<Outcome>(key_of(Kind::kOutcome, id));
-  if (!outcome || outcome->kind() != Outcome::SAVED)
-    outcome = (co_await look_up(identity, id, request.followed())).outcome;
+  const std::string key = key_of(Kind::kChunk, id, Hash::from_bytes(request.hash()).view());
+  if (std::optional<Record> chunk = co_await quorum_.fetch(key)) {
+    Reply reply;
+    reply.add_data(std::move(*chunk->mutable_value()));
+    co_return reply;
+  }
+  const std::optional<Outcome> outcome = (co_await look_up(identity, id, request.followed())).outcome;
   if (!outcome || outcome->kind() != Outcome::SAVED) unavailable("the job's result cannot be reached");
-  co_return co_await chunk_of(outcome->result(), request.index());
+  reject("the job's data is no longer in the store");
 }
 
 // A root answers for its job until it has stored what remains of it, so it is asked before that is read.

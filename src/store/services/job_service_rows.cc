@@ -1,4 +1,5 @@
 // What the job service does for sweeps: see Note [Rows].
+#include "store/chunks.h"
 #include "store/services/job_service.h"
 #include "store/services/mending.h"
 
@@ -136,7 +137,7 @@ Task<> JobService::save_rows(const SaveRows& request) {
     if (last != nullptr && outcome_kind(*last) != Outcome::NONE) {
       records.push_back(*last);
     } else if (save.outcome().kind() < Outcome::PROGRAM_FAILURE ||
-               !save.outcome().result().chunks().empty()) {
+               !all_chunks(save.outcome().result()).empty()) {
       unusual.push_back(&save);
     } else {
       records.push_back(outcome_record(row, last == nullptr ? 0 : round_of(*last), save.outcome()));

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "store/chunks.h"
+
 namespace lazuli::store {
 namespace {
 
@@ -9,14 +11,14 @@ constexpr Duration kSlice = 5s;
 
 std::vector<std::string> keys_of(const Manifest& manifest, const Hash& folder) {
   std::set<std::string> keys;
-  for (const std::string& hash : manifest.chunks()) keys.insert(key_of(Kind::kChunk, folder, hash));
+  for (const std::string& hash : all_chunks(manifest)) keys.insert(key_of(Kind::kChunk, folder, hash));
   return {keys.begin(), keys.end()};
 }
 
 }  // namespace
 
 Task<bool> has_lost_chunks(Quorum& quorum, const Manifest& manifest) {
-  if (manifest.chunks().empty()) co_return false;
+  if (manifest.chunks().empty() && manifest.written().pages().chunks().empty()) co_return false;
   const std::vector<std::string> keys = keys_of(manifest, Hash::from_bytes(manifest.folder()));
   const View view = co_await quorum.read_summaries(keys);
   if (view.records.size() == keys.size()) co_return false;

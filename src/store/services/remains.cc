@@ -44,10 +44,9 @@ Task<uint64_t> read_round(Quorum& quorum, Hash job) {
   co_return outcome == nullptr ? 0 : round_of(*outcome);
 }
 
-Record place_record(const Record& chunk, uint64_t index) {
+Record place_record(const Record& chunk, uint64_t index, uint64_t plain_bytes) {
   const std::string& key = chunk.key();
-  return make_record(place_key(folder_of(key), index), chunk.value().size(),
-                     key.substr(key.size() - sizeof(Hash)));
+  return make_record(place_key(folder_of(key), index), plain_bytes, key.substr(key.size() - sizeof(Hash)));
 }
 
 std::string gathered_key(const Hash& job) { return key_of(Kind::kPreview, job, Hash().view()); }
@@ -69,6 +68,7 @@ Task<Manifest> gather_output(Quorum& quorum, Hash job) {
         output = snapshot.output();
     }
   }
+  output.clear_written();
   if (output.size_bytes() > 0) {
     co_await succeeds(quorum.write(preview_records(gathered_key(job), output)));
   }

@@ -16,7 +16,7 @@ inline constexpr uint32_t kSnapshotSlots = 2;
 std::string slot_key(const Hash& job, uint64_t round, uint32_t number);
 Task<uint64_t> read_round(Quorum& quorum, Hash job);
 
-Record place_record(const Record& chunk, uint64_t index);
+Record place_record(const Record& chunk, uint64_t index, uint64_t plain_bytes);
 std::string gathered_key(const Hash& job);
 // With a record of its size, which even a replica that has no room for the preview takes.
 std::vector<Record> preview_records(std::string key, const Manifest& output);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "store/chunks.h"
 #include "store/limits.h"
 #include "store/records/ledger.h"
 #include "store/records/merger.h"
@@ -131,7 +132,7 @@ Task<SnapshotService::Slots> SnapshotService::bequest_for(std::string user, cons
   Slots slots;
   if (seen.outcome->kind() < Outcome::PROGRAM_FAILURE) slots = co_await list(job, /*must_be_sure=*/true);
   if (slots.empty()) reject("job {} has no snapshot to go on from", job.hex());
-  shares_.require_room_for_copy(user, slots.front().snapshot().output().size_bytes());
+  shares_.require_room_for_copy(user, stored_bytes_of(slots.front().snapshot().output()));
   uint64_t bytes = 0;
   for (const SnapshotSlot& slot : slots) bytes += slot.ByteSizeLong();
   require_room(bytes);
@@ -147,7 +148,7 @@ Task<bool> SnapshotService::bequeath(Slots bequest, Hash heir) {
     slot.set_rank(rank--);
     slot.mutable_snapshot()->clear_troubles();
     Manifest& output = *slot.mutable_snapshot()->mutable_output();
-    if (!output.chunks().empty()) {
+    if (!all_chunks(output).empty()) {
       const Mended copied = co_await mend_chunks(quorum_, output, heir, Hash::from_bytes(output.folder()));
       if (copied == Mended::kPartly) co_return false;
       if (copied == Mended::kLost) continue;

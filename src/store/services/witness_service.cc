@@ -1,5 +1,7 @@
 #include "store/services/witness_service.h"
 
+#include "store/chunks.h"
+
 namespace lazuli::store {
 namespace {
 
@@ -11,8 +13,8 @@ constexpr Duration kUsualLag = 20ms;
 std::vector<std::string> bulky_keys(const JobRecord& job, const Manifest& result) {
   std::vector<std::string> keys;
   for (const Manifest* manifest : {&result, &job.input()}) {
-    if (manifest->size_bytes() > kMaxCopiedBytes) continue;
-    for (const std::string& hash : manifest->chunks())
+    if (stored_bytes_of(*manifest) > kMaxCopiedBytes) continue;
+    for (const std::string& hash : all_chunks(*manifest))
       keys.push_back(key_of(Kind::kChunk, Hash::from_bytes(manifest->folder()), hash));
   }
   if (job.program().empty()) keys.push_back(key_of(Kind::kProgram, Hash::from_bytes(job.input().folder())));

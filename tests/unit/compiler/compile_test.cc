@@ -27,11 +27,9 @@ CompileRequest program(std::string text) { return {{"Main.hs", std::move(text)}}
 std::string output_of(const CompileRequest& request) {
   const CompileResult result = code::compile(request);
   if (!result.ok()) return result.error;
-  std::string text(1024, '\0');
-  std::FILE* output = fmemopen(text.data(), text.size(), "w");
+  std::string text;
+  const auto output = [&](std::string_view bytes) { text += bytes; };
   machine::evaluate(code::Loader::instance().load(result.executable), {}, {stdin, output});
-  text.resize(std::ftell(output));
-  EXPECT_EQ(std::fclose(output), 0);
   return text;
 }
 

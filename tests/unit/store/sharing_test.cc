@@ -69,6 +69,7 @@ TEST_F(Sharing, AnotherUsersJobDoesNotExist) {
   std::array<Request, 5> requests;
   requests[0].mutable_get_status()->set_job(bytes_of(job));
   requests[1].mutable_get_result()->set_job(bytes_of(job));
+  requests[1].mutable_get_result()->set_hash(world.run(ann, ann.session->saved(job)).chunks(0));
   requests[2].mutable_get_trace()->set_job(bytes_of(job));
   requests[3].mutable_cancel()->set_job(bytes_of(job));
   requests[4].mutable_remove()->set_job(bytes_of(job));
@@ -319,7 +320,7 @@ TEST_F(Sharing, AUserWhoKeepsMoreThanIsFreeGetsNoMoreUntilTheyDelete) {
   world.network.run_for(100ms);
   const Hash with_input = world.submit({.text = "input", .input = toy_bytes("", kReserveBytes / 2)}, ann);
   EXPECT_EQ(world.wait(with_input).state(), SAVED);
-  const JobStatus too_long = world.wait(world.submit({.output_bytes = kMaxResultBytes / 16}, ann));
+  const JobStatus too_long = world.wait(world.submit({.output_bytes = 256 * kChunkBytes}, ann));
   EXPECT_TRUE(too_long.cluster_failure());
   EXPECT_THAT(too_long.error(), StartsWith("out of disk: ann keeps"));
 

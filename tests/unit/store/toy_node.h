@@ -5,7 +5,10 @@
 // third, it fails.
 #pragma once
 
+#include <algorithm>
+#include <cstring>
 #include <map>
+#include <random>
 #include <set>
 #include <string>
 
@@ -31,10 +34,17 @@ inline Bundle toy_compile(const Program& program) {
   return bundle;
 }
 
+// They do not compress, and hold no command: see Note [Files in the output].
 inline std::string toy_bytes(std::string_view seed, size_t size) {
-  const std::string pattern = Hash::of(seed).hex() + "\n";
-  std::string bytes;
-  while (bytes.size() < size) bytes += pattern;
+  const Hash hash = Hash::of(seed);
+  std::seed_seq seeds(hash.bytes.begin(), hash.bytes.end());
+  std::mt19937_64 random(seeds);
+  std::string bytes(size + sizeof(uint64_t), '\0');
+  for (size_t offset = 0; offset < size; offset += sizeof(uint64_t)) {
+    const uint64_t word = random();
+    std::memcpy(&bytes[offset], &word, sizeof word);
+  }
+  std::ranges::replace(bytes, '\xff', '\n');
   bytes.resize(size);
   return bytes;
 }

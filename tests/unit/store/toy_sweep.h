@@ -38,7 +38,7 @@ struct ToySweep {
   // The state of each row, from the first. It throws Error if a row is out of place, or has a wrong outcome.
   Task<std::vector<JobState>> read(Session& session, Hash id) const {
     std::vector<JobState> states;
-    const Client::RowSink check = [&](const JobStatus& row, std::string_view bytes) {
+    const Client::RowSink check = [&](const JobStatus& row, std::string_view bytes, const Files& /*files*/) {
       states.push_back(row.state());
       const uint32_t number = states.size();
       const bool is_right =

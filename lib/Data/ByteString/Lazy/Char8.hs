@@ -11,7 +11,7 @@ module Data.ByteString.Lazy.Char8
     -- * Numbers
   , readInt, readInteger
     -- * Input and output
-  , getContents, readFile, interact, putStr, putStrLn, hPut, hPutStr
+  , getContents, readFile, interact, putStr, putStrLn, hPut, hPutStr, writeFile, appendFile
   ) where
 
 import Data.Bifunctor (first)
@@ -26,8 +26,8 @@ import Data.Word (Word8)
 import Lazuli.Base (IsString (..), Located)
 import Lazuli.Chunks (ByteString (..))
 import Prelude hiding
-  ( break, concat, drop, dropWhile, filter, foldr, getContents, head, interact, length, lines, map, null, putStr
-  , putStrLn, readFile, span, splitAt, tail, take, takeWhile, unlines, unwords, words
+  ( appendFile, break, concat, drop, dropWhile, filter, foldr, getContents, head, interact, length, lines, map, null
+  , putStr, putStrLn, readFile, span, splitAt, tail, take, takeWhile, unlines, unwords, words, writeFile
   )
 
 infixr 5 `cons`

@@ -1,12 +1,15 @@
 -- | Input and output of lazy `Text`. Input is read only as far as it is demanded.
-module Data.Text.Lazy.IO (getContents, getLine, readFile, interact, putStr, putStrLn) where
+module Data.Text.Lazy.IO (getContents, getLine, readFile, interact, putStr, putStrLn, writeFile, appendFile) where
 
 import qualified Data.ByteString as Bytes
 import qualified Data.ByteString.Lazy as Lazy
 import qualified Data.Text.IO as Strict
 import Data.Text.Lazy (Text, fromChunks, fromStrict, toChunks)
+import Lazuli.Files (IOMode (..), writeWith)
 import Lazuli.Utf8 (decodedPrefix)
-import Prelude hiding (getContents, getLine, interact, putStr, putStrLn, readFile)
+import Prelude hiding
+  ( appendFile, getContents, getLine, interact, putStr, putStrLn, readFile, writeFile
+  )
 
 -- | A chunk may end within a character, which takes at most four bytes.
 decode :: Lazy.ByteString -> Text
@@ -29,3 +32,7 @@ interact respond = getContents >>= putStr . respond
 putStr, putStrLn :: Text -> IO ()
 putStr = mapM_ Strict.putStr . toChunks
 putStrLn text = putStr text >> putChar '\n'
+
+writeFile, appendFile :: FilePath -> Text -> IO ()
+writeFile path = writeWith WriteMode path . putStr
+appendFile path = writeWith AppendMode path . putStr

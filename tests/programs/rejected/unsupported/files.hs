@@ -1,2 +1,4 @@
+import System.IO
+
 main :: IO ()
-main = writeFile "output" ""
+main = withFile "input" ReadMode hClose
