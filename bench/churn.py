@@ -25,6 +25,7 @@ import tempfile
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
@@ -84,7 +85,7 @@ class Site:
 
     def spawn(self, name: str, cores: list[int], words: list[str]) -> None:
         command = ["taskset", "-c", ",".join(map(str, cores)), self.options.lazuli, *words, self.cluster,
-                   f"--name={name}", f"--data={self.folder / name}"]
+                   f"--name={name}", f"--data={self.folder / name}", *(["--log-level=debug"] if self.options.logs else [])]
         with open(self.folder / f"{name}.log", "wb") as log:
             self.processes[name] = subprocess.Popen(command, env=self.environment, stdin=subprocess.DEVNULL,
                                                     stdout=log, stderr=log)
@@ -115,6 +116,9 @@ class Site:
     def replace(self, slots: list[int], number: int) -> None:
         for slot in slots:
             self.processes[self.nodes[slot]].send_signal(number)
+            with open(self.folder / "faults.log", "a") as log:
+                print(datetime.now(UTC).isoformat(timespec="milliseconds"), signal.strsignal(number), self.nodes[slot],
+                      file=log)
         for slot in slots:
             self.add_node(slot)
 
@@ -208,7 +212,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--timeout", type=float, default=400, metavar="SECONDS", help="for each run")
     parser.add_argument("--budget", type=float, default=800, metavar="SECONDS", help="for all runs together")
-    parser.add_argument("--logs", type=Path, metavar="DIR", help="keep the servers' logs there")
+    parser.add_argument("--logs", type=Path, metavar="DIR", help="keep the servers' debug logs there, and the faults' times")
     parser.add_argument("--lazuli", type=Path, default=BENCH.parent / "build/bin/lazuli")
     options = parser.parse_args()
     for name, long, short in (("nodes", 8, 4), ("every", 15, 2), ("third_at", THIRD_AT_S, 10), ("patience", 2, 4)):

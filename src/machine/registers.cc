@@ -55,15 +55,18 @@ void map_stubs() {
   if (mmap(wanted, kPageBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1,
            0) != wanted)
     throw Error("cannot map the evaluator's page at {:#x}", abi::kStubsAddress);
-  const size_t bytes =
-      reinterpret_cast<uintptr_t>(lazuli_stubs_end) - reinterpret_cast<uintptr_t>(lazuli_stubs);
-  LAZULI_CHECK(bytes <= kPageBytes);
-  std::memcpy(wanted, lazuli_stubs, bytes);
+  LAZULI_CHECK(stubs().size() <= kPageBytes);
+  std::memcpy(wanted, stubs().data(), stubs().size());
   if (mprotect(wanted, kPageBytes, PROT_READ | PROT_EXEC) != 0)
     throw Error("cannot make the evaluator's stubs executable");
 }
 
 }  // namespace
+
+std::string_view stubs() {
+  return {lazuli_stubs,
+          reinterpret_cast<uintptr_t>(lazuli_stubs_end) - reinterpret_cast<uintptr_t>(lazuli_stubs)};
+}
 
 Registers& registers(size_t evaluator) { return all_registers[evaluator]; }
 

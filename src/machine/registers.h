@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 #include "code/abi.h"
 
@@ -12,6 +13,8 @@ namespace lazuli::machine {
 
 // Safe in a signal handler.
 abi::Registers& registers(size_t evaluator);
+// Their machine code, which stacks return into.
+std::string_view stubs();
 // Makes them those that generated code uses on this thread. Throws Error.
 void install(abi::Registers& registers);
 

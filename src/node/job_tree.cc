@@ -45,7 +45,14 @@ void JobTree::spread(Time now) {
   pulse(now);
 }
 
-void JobTree::update_roster(std::span<const net::Peer> members) { roster_.update(members); }
+// The nodes that a restore has waited for are among the run's first, which own equal ranges of its tables.
+void JobTree::update_roster(std::span<const net::Peer> members) {
+  if (spec_.is_restart() && !has_spread_) {
+    roster_ = {roster_.root(), sched::Members({members.begin(), members.end()})};
+  } else {
+    roster_.update(members);
+  }
+}
 
 void JobTree::close(sched::Roster::Closure closure, Time now) {
   roster_.close(closure);

@@ -36,6 +36,11 @@ Duration price_of_memo_entries(double entries, double threads, Duration age_of_r
                 std::clamp(kSecondsPerEntry * entries / std::max(threads, 1.0), 0.0, seconds(age_of_run)));
 }
 
+Duration stake_of(Duration reported, Duration work) {
+  constexpr Duration kLeastStakeOfValues = 15s;
+  return reported < kUnboundedStake ? std::min(reported, work) : std::max(work, kLeastStakeOfValues);
+}
+
 bool should_go_back(Duration stake, Duration price, uint32_t futile_runs) {
   if (kGoingBack.setting() != Switch::Setting::kDefault) return kGoingBack && stake > Duration{};
   const uint32_t doublings = std::min(futile_runs - std::min(futile_runs, kFreeFutileRuns), kMostDoublings);

@@ -7,6 +7,11 @@
 // may be made from others that have long been dropped. The price of going back is known: it is the time since
 // the last snapshot, and a restore. A job goes back if that is well below the stake. So either way a death
 // costs at most a few times that price.
+//
+// Lost values are made again by the few nodes that have their recipes, and may need others that are lost. So
+// such a repair can take far longer than the work first did, and snapshots are doubtful meanwhile. A job does
+// not risk that to save a few seconds, and it gives up a repair that is still finding losses once it has
+// lasted for the price.
 #pragma once
 
 #include <cstdint>
@@ -16,6 +21,8 @@
 #include "base/time.h"
 
 namespace lazuli::policy {
+
+inline constexpr Duration kUnboundedStake = 1'000'000'000s;
 
 // Off, the loss of any node but the root is repaired. Forced on, a job goes back whenever it can.
 inline Switch kGoingBack{"going_back", true};
@@ -39,6 +46,8 @@ Duration price_of_memo_entries(double entries, double threads, Duration age_of_r
 // `price` is what going back would cost. It counts for more after each futile run, so that a job whose nodes
 // go faster than it can save gets on by repairs.
 bool should_go_back(Duration stake, Duration price, uint32_t futile_runs);
+// From what a node has reported, which is unbounded if it keeps values for others, and the job's `work`.
+Duration stake_of(Duration reported, Duration work);
 // The same if a repair is known to need all of the job's `work` again.
 bool should_go_back_from_dead_end(Duration work, Duration price);
 

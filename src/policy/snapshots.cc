@@ -49,6 +49,10 @@ Duration expected_time(const SnapshotCost& last, uint64_t heap_bytes) {
   return std::max(last.elapsed, 2 * expected_cost(last, heap_bytes));
 }
 
+Duration loading_time(uint64_t heap_bytes, size_t threads) {
+  return kLoadingPerByte * static_cast<int64_t>(heap_bytes / std::min(threads, kMostUsefulThreads));
+}
+
 double sum_of(std::span<const uint64_t> bytes) { return std::accumulate(bytes.begin(), bytes.end(), 0.0); }
 
 }  // namespace
@@ -81,9 +85,19 @@ Duration longest_snapshot_interval(Duration asked, const SnapshotCost& last) {
   return std::max(longest, last.evaluators + longest / 4);
 }
 
+Duration lead_before_loss(const SnapshotCost& last, uint64_t heap_bytes) {
+  constexpr Duration kLeastMargin = 100ms;
+  const Duration storing = last.elapsed - std::min(last.elapsed, last.evaluators);
+  const Duration pause = std::max(expected_cost(last, heap_bytes), last.evaluators / 2);
+  return (pause + storing) / 4 * 5 + kLeastMargin;
+}
+
 Duration restore_time(uint64_t heap_bytes, size_t threads) {
-  return kLeastRestoreTime +
-         kLoadingPerByte * static_cast<int64_t>(heap_bytes / std::min(threads, kMostUsefulThreads));
+  return kLeastRestoreTime + loading_time(heap_bytes, threads);
+}
+
+Duration wait_for_successors(uint64_t excess_bytes, size_t threads) {
+  return loading_time(excess_bytes, threads);
 }
 
 Duration parting_patience(Duration work, Duration unsaved, const SnapshotCost& last, uint64_t heap_bytes) {
@@ -163,6 +177,7 @@ Placement place_parts(std::span<const uint64_t> part_bytes, std::span<const uint
     loads[host] += part_bytes[part];
     weights[host] += kLeastPartWeight + part_bytes[part];
   }
+  if (nodes < parts) placement.excess_bytes = std::ranges::max(loads) - std::ranges::max(part_bytes);
   const double share = sum_of(part_bytes) / sum_of(node_bytes);
   if (is_overloaded || share > 0.5)
     placement.crowded_share = std::min(share + kDepositSlack, kMostCrowdedShare);

@@ -2,6 +2,8 @@
 
 #include "code/loader.h"
 #include "graph/snapshots/reliance.h"
+#include "machine/registers.h"
+#include "snapshot/experience.h"
 #include "snapshot/heap_loader.h"
 #include "snapshot/heap_writer.h"
 #include "snapshot/work.h"
@@ -9,7 +11,8 @@
 namespace lazuli::snapshot {
 namespace {
 
-constexpr uint32_t kFormatVersion = 7;
+// Raise it too if a fix of the runtime changes any value, since an older snapshot could hold the wrong one.
+constexpr uint32_t kFormatVersion = 8;
 
 // A simulation must repeat, but what a part compresses to depends on where objects lie, and on the dead words
 // of stacks. So it is filled up to a size that depends on neither.
@@ -29,13 +32,14 @@ wire::Summary summarise(const graph::Reliance& reliance, bool has_loss) {
 
 }  // namespace
 
-std::string release_name() {
-  return fmt::format("{} {} {};", LAZULI_VERSION, kFormatVersion, code::kBlockVersion);
+std::string formats_name() {
+  return fmt::format("formats {} {} {:.16};", kFormatVersion, code::kBlockVersion,
+                     Hash::of(machine::stubs()).hex());
 }
 
 Hash fingerprint_of(std::span<const Hash> blocks) {
   ByteWriter out;
-  out.sized(release_name());
+  out.sized(formats_name());
   for (const Hash& block : blocks) {
     out.hash(block);
     const auto [address, first_slot] = code::Loader::instance().place_of(block);
@@ -76,6 +80,7 @@ wire::Summary write_part(const Run& run, const Extras& extras, Recollection last
   out.write_sized(run.fingerprint.view());
   out.write_sized(extras.board);
   out.write_sized(extras.log);
+  out.write_sized(write_experience(run.global_heap.innards(), run.scheduler.grains()));
   out.write_sized(work);
   out.write_sized(links);
   summary.set_heap_bytes(heap.write(out));
@@ -92,9 +97,10 @@ LoadedPart load_part(const Run& run, blob::Stock& stock, bool spills, graph::Cro
                      Time now) {
   blob::Input in(stock, run.threads());
   if (in.read_sized() != run.fingerprint.view())
-    throw Error("it was written by another release, or with other code");
+    throw Error("it was written in other formats, or with other code");
   const std::string_view board = in.read_sized();
   std::string log(in.read_sized());
+  load_experience(run.global_heap.innards(), run.scheduler.grains(), in.read_sized());
   const std::string_view work = in.read_sized();
   const std::string_view crossings = in.read_sized();
   LoadedHeap heap = load_heap(run.machine, in, spills);

@@ -1,7 +1,8 @@
 // One node's part of a snapshot: its heap, its tasks and sparks, and what crosses to other parts. Both calls
 // need the evaluators stopped.
 //
-// A part is its fingerprint, the work that was under way, the crossings, and then the heap.
+// A part is its fingerprint, what its node has measured, the work that was under way, the crossings, and then
+// the heap.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -18,9 +19,9 @@
 
 namespace lazuli::snapshot {
 
-// With its formats. No snapshot of another is loaded: it could hold a value that is wrong by now.
-std::string release_name();
-// Of this release, and of where these blocks and their constants lie. Frames hold addresses that no map
+// The formats that a part is written in. A release loads the snapshots of any other that has the same.
+std::string formats_name();
+// Of those formats, and of where these blocks and their constants lie. Frames hold addresses that no map
 // lists, so a part is of use only where this is the same.
 Hash fingerprint_of(std::span<const Hash> blocks);
 

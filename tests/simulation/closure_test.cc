@@ -135,6 +135,7 @@ TEST(Closure, ARepairThatDoesNotFitCostsNoStartFromMain) {
 
 // Dropped rings span the nodes, and so refer to the dead one. They are too small to make a census due.
 TEST(Closure, GarbageCyclesDoNotKeepSnapshotsInDoubt) {
+  const RepairsOnly repairs_only;
   const Program program = workload("lifetimes", {"rings", "100", "100"});
   SnapshotSite site(program, {.is_shared = true, .adjust = [](size_t /*node*/, node::Settings& settings) {
                                 settings.snapshots.interval = 20ms;

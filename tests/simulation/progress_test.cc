@@ -158,10 +158,10 @@ TEST(Restores, AJobWhoseFilesWereSweptStartsAgainAtOnceAndSaysWhy) {
   }
 }
 
-TEST(Restores, ASnapshotOfAnotherReleaseIsNotEvenLookedFor) {
+TEST(Restores, ASnapshotInOtherFormatsIsNotEvenLookedFor) {
   SnapshotSite site(rounds(), {.is_shared = true});
   site.network().set_tap([](const net::Address& /*receiver*/, net::Message& message) {
-    const size_t at = message.bytes.find(snapshot::release_name());
+    const size_t at = message.bytes.find(snapshot::formats_name());
     if (message.channel == net::Channel::kStore && at != std::string::npos) ++message.bytes[at];
   });
   site.run_for(10s);

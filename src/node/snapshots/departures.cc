@@ -14,8 +14,8 @@ constexpr Duration kPatienceWithStore = 30s;
 }  // namespace
 
 Duration bounded_duration(double seconds) {
-  constexpr double kLongestSeconds = 1e9;
-  return std::chrono::duration_cast<Duration>(std::min(seconds > 0 ? seconds : 0, kLongestSeconds) * 1s);
+  if (seconds >= lazuli::seconds(policy::kUnboundedStake)) return policy::kUnboundedStake;
+  return std::chrono::duration_cast<Duration>((seconds > 0 ? seconds : 0) * 1s);
 }
 
 Departures::Departures(const store::Lessons& lessons, Time start)
@@ -23,7 +23,14 @@ Departures::Departures(const store::Lessons& lessons, Time start)
                .watched = bounded_duration(lessons.watched_seconds()),
                .futile_runs = lessons.futile_runs(),
                .futile_time = bounded_duration(lessons.futile_seconds())},
-      start_(start) {}
+      start_(start),
+      last_loss_(start) {}
+
+Time Departures::next_loss() const {
+  const policy::LossRecord known = record(last_loss_);
+  return known.losses < 1 ? kNever
+                          : last_loss_ + std::chrono::duration_cast<Duration>(known.watched / known.losses);
+}
 
 void Departures::on_missing(const wire::Departure& news, Time now) {
   const net::Peer node = net::Peer::from_bytes(news.node());

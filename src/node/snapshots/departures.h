@@ -36,7 +36,12 @@ class Departures {
   [[nodiscard]] Time earliest_cut(Time due) const;
   [[nodiscard]] bool has_lost_any() const { return losses_ > 0; }
   // For one that has been repaired. The loss that ends a run is counted by describe().
-  void count_loss() { ++losses_; }
+  void count_loss(Time now) {
+    ++losses_;
+    last_loss_ = now;
+  }
+  // If they come at even intervals, as when machines are replaced in turn.
+  [[nodiscard]] Time next_loss() const;
 
   [[nodiscard]] policy::LossRecord record(Time now) const { return earlier_.after(now - start_, losses_); }
   // A root cannot report its own death. So each report has the record as it would be if the run were lost
@@ -53,6 +58,7 @@ class Departures {
 
   policy::LossRecord earlier_;
   Time start_;
+  Time last_loss_;  // Or the run's start.
   double losses_ = 0;
   std::vector<Missing> missing_;
   Time next_look_ = kNever;

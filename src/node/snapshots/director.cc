@@ -23,14 +23,14 @@ constexpr int kMostUnexplainedCuts = 2;
 
 Duration duration_of(double seconds) { return std::chrono::duration_cast<Duration>(seconds * 1s); }
 
-// The release comes first, so that the log can blame it. The store sees to it that the input is the same.
+// The formats come first, so that the log can blame them. The store sees to it that the input is the same.
 std::string purpose_of(const wire::Spec& spec) {
   ByteWriter out;
   out.sized(spec.blocks());
   for (const std::string& argument : spec.arguments()) out.sized(argument);
   for (const uint64_t number : {spec.input_bytes(), uint64_t{spec.is_frugal()}, uint64_t{spec.is_in_order()}})
     out.varint(number);
-  return snapshot::release_name() + store::bytes_of(Hash::of(out.view()));
+  return snapshot::formats_name() + store::bytes_of(Hash::of(out.view()));
 }
 
 bool is_on_own_disks(const store::SnapshotPart& part) { return !part.keepers().empty(); }
@@ -78,6 +78,7 @@ Director::Director(const Context& context, const store::RootOrder& order, wire::
       rested_since_(tree.start()),
       patience_(kFirstPatience),
       cost_{.threads = context.settings.evaluators},
+      first_cost_(cost_),
       departures_(lessons_, tree.start()),
       committed_cut_at_(tree.start()) {
   if (is_first_run_ && !order.resumes()) return;
@@ -115,6 +116,8 @@ Time Director::advance(Time now, bool is_running) {
     if (refusal->empty()) on_committed(now);
     end_cut(*refusal, now);
     if (refusal->empty()) fruitless_cuts_ = 0;
+    if (refusal->empty() && !should_end() && is_repair_hopeless(now))
+      recall("a node was lost, and the repair did not end");
   }
   weigh_losses(now);
   if (state_ == State::kResting && is_running) return rest(now);
@@ -158,8 +161,8 @@ void Director::choose(std::vector<store::SnapshotSlot> slots) {
                                  snapshot.key_name() != context_.vault.key_name() &&
                                  std::ranges::any_of(snapshot.parts(), &store::SnapshotPart::has_file);
     if (needs_other_key) unreadable_since_ = "the cluster's key has been replaced";
-    if (!snapshot.purpose().starts_with(snapshot::release_name()))
-      unreadable_since_ = "another release wrote it";
+    if (!snapshot.purpose().starts_with(snapshot::formats_name()))
+      unreadable_since_ = "another release wrote it, in other formats";
     if (snapshot.parts().empty() || needs_other_key ||
         !policy::may_restore(troubles_, snapshot.troubles(), &slot == &slots.front()) ||
         !adopt_purpose(snapshot))
@@ -176,6 +179,9 @@ void Director::choose(std::vector<store::SnapshotSlot> slots) {
     }
     source_ = std::move(*slot.mutable_snapshot());
     saved_work_ = duration_of(source_.work_seconds());
+    first_cost_.evaluators = duration_of(source_.first_pause_seconds());
+    first_cost_.elapsed = duration_of(source_.first_elapsed_seconds());
+    first_cost_.heap_bytes = source_.first_heap_bytes();
     if (!is_first_run_) ++rollbacks_;
     state_ = State::kPlacing;
     has_news_ = true;
@@ -194,7 +200,7 @@ policy::Placement Director::place_on(const store::Snapshot& snapshot,
   for (const store::SnapshotPart& part : snapshot.parts()) {
     part_bytes.push_back(part.heap_bytes());
     writers_bytes += part.room_bytes();
-    homes.push_back(part.has_file() ? home_of(part, nodes) : SIZE_MAX);
+    homes.push_back(is_on_own_disks(part) ? home_of(part, nodes) : homes.size());
   }
   const uint64_t job_bytes = spec_.limits().memory_bytes() == 0 ? UINT64_MAX : spec_.limits().memory_bytes();
   std::vector<uint64_t> node_bytes;
@@ -263,6 +269,9 @@ Time Director::place(Time now) {
   }
   load_obstacle_.reset();
   if (const Time end = last_joined_ + placement.wait; now < end && hindered_ < placement.wait) return end;
+  if (const Time end = tree_.start() + policy::wait_for_successors(placement.excess_bytes, cost_.threads);
+      now < end && hindered_ == Duration{})
+    return end;
 
   wire::Restore& restore = *spec_.mutable_restore();
   restore.set_folder(source_.folder());
@@ -422,12 +431,22 @@ Time Director::next_cut(Time now) const {
   const Duration interval =
       least ? std::max(*least, age / kAgeParts)
             : policy::snapshot_interval(age, cost_, fullest_bytes_, departures_.record(now));
-  const Time due = departures_.earliest_cut(std::max(earliest_cut_, cut_at_ + interval * back_off_));
+  const Time usual = std::max(earliest_cut_, cut_at_ + interval * back_off_);
+  const Time due = departures_.earliest_cut(least ? usual : std::min(usual, last_chance()));
   const Duration asked = bounded_duration(spec_.limits().snapshot_seconds());
   if (least && asked == Duration{}) return due;
   // The time counts from the last that was committed, unless they keep failing.
   const Time since = fruitless_cuts_ <= kMostUnexplainedCuts ? committed_cut_at_ : cut_at_;
   return std::min(due, since + policy::longest_snapshot_interval(asked, cost_));
+}
+
+// For a cut to be committed before the next loss, if that is worth its cost.
+Time Director::last_chance() const {
+  const Time loss = departures_.next_loss();
+  if (loss == kNever || !obstacle_.empty()) return kNever;
+  const policy::SnapshotCost& known = cost_.spent ? cost_ : first_cost_;
+  const Time cut = loss - policy::lead_before_loss(known, fullest_bytes_);
+  return cut - rested_since_ >= known.evaluators && cut > cut_at_ + cost_.elapsed ? cut : kNever;
 }
 
 Time Director::rest(Time now) {
@@ -436,6 +455,7 @@ Time Director::rest(Time now) {
   if (now < due) return due;
   state_ = State::kCutting;
   cut_at_ = now;
+  spdlog::debug("a cut begins, after {:.2f} s of work", seconds(work_so_far(now)));
   announce(next_epoch());
   return now;
 }
@@ -453,7 +473,12 @@ void Director::commit(wire::Gathered gathered, Time now) {
   detour_ = gathered.detour();
   offered_sound_ = is_closed(gathered);
   offered_doubtful_ = !offered_sound_ || !detour_.empty();
-  std::ranges::find(parts, context_.transport.self().bytes(), &store::SnapshotPart::writer)->Swap(&parts[0]);
+  // A table's shards go by places, so each part should come to the place that it had.
+  std::vector<std::pair<size_t, store::SnapshotPart*>> places;
+  for (store::SnapshotPart& part : parts)
+    places.emplace_back(tree_.roster().place_of(net::Peer::from_bytes(part.writer())).value_or(SIZE_MAX),
+                        &part);
+  std::ranges::sort(places);
 
   store::SnapshotSlot slot;
   slot.set_number(slot_);
@@ -462,13 +487,20 @@ void Director::commit(wire::Gathered gathered, Time now) {
   snapshot.set_folder(store::bytes_of(job_));
   snapshot.set_purpose(purpose_);
   snapshot.set_key_name(context_.vault.key_name());
-  snapshot.mutable_parts()->Swap(&parts);
+  for (const auto& [place, part] : places) *snapshot.add_parts() = std::move(*part);
   leave_out_room_of_leavers(snapshot);
   snapshot.set_printed_bytes(source_.printed_bytes() + gathering_.own_summary().output_bytes());
   snapshot.set_key_ranges(source_.key_ranges() + tree_.roster().size());
   snapshot.set_troubles(probation_ > 0 ? troubles_ - 1 : troubles_);
   snapshot.set_is_doubtful(offered_doubtful_);
   snapshot.set_work_seconds(source_.work_seconds() + seconds(cut_at_ - tree_.start()));
+  if (commits_ == 0) {
+    first_cost_ = cost_;
+    first_cost_.elapsed = now - cut_at_;
+  }
+  snapshot.set_first_pause_seconds(seconds(first_cost_.evaluators));
+  snapshot.set_first_elapsed_seconds(seconds(first_cost_.elapsed));
+  snapshot.set_first_heap_bytes(first_cost_.heap_bytes);
   offered_work_ = duration_of(snapshot.work_seconds());
   offered_ = outline_of(snapshot);
   offered_heap_bytes_ = 0;
@@ -492,6 +524,7 @@ void Director::on_committed(Time now) {
   ++commits_;
   heap_bytes_ = offered_heap_bytes_;
   saved_work_ = offered_work_;
+  spdlog::debug("a {} snapshot has been committed", offered_sound_ ? "sound" : "doubtful");
   unsound_commits_ = offered_sound_ ? 0 : unsound_commits_ + 1;
   if (offered_sound_) {
     sound_work_ = saved_work_;

@@ -114,6 +114,7 @@ class Director {
   void on_committed(Time now);
   void end_cut(std::string obstacle, Time now);
   [[nodiscard]] Time next_cut(Time now) const;
+  [[nodiscard]] Time last_chance() const;
 
   // These are in director_losses.cc.
   void hear_departures(Time now);
@@ -122,6 +123,7 @@ class Director {
   [[nodiscard]] Duration work_so_far(Time now) const;
   [[nodiscard]] std::optional<Duration> price_of_going_back(Time now) const;
   void leave_out_room_of_leavers(store::Snapshot& snapshot) const;
+  [[nodiscard]] bool is_repair_hopeless(Time now);
   void recall(std::string reason);
   [[nodiscard]] bool answer_notices(bool is_committed, Time now);
 
@@ -175,6 +177,7 @@ class Director {
   uint64_t fullest_bytes_ = 0;
   Duration patience_;
   policy::SnapshotCost cost_;
+  policy::SnapshotCost first_cost_;   // Of this run's first, or until then of the last run's.
   uint32_t last_epoch_ = UINT32_MAX;  // Once it is handing over.
   uint32_t parting_epoch_ = UINT32_MAX;
   policy::SlowRoot slowness_;
@@ -187,6 +190,9 @@ class Director {
   store::Snapshot offered_;
   Time evaluates_since_ = kNever;
   std::optional<Departures::Loss> loss_;  // That has yet to be weighed.
+  Time repair_overdue_at_ = kNever;       // Until a snapshot is sound again.
+  uint64_t repairs_ = 0;
+  std::optional<uint64_t> repairs_when_overdue_;  // At the last commit since then.
   Duration memo_price_{};
   double spares_lost_ = 0;
   bool has_met_dead_end_ = false;

@@ -1,4 +1,6 @@
 // What the director does about nodes that are lost or give notice. See Note [Stakes].
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <limits>
 
@@ -41,6 +43,7 @@ void Director::hear_departures(Time now) {
 }
 
 void Director::note_counters(const store::Stats& all, Time now) {
+  repairs_ = all.repairs();
   const double spares_lost = store::counter(all, "table_spares_lost");
   if (std::exchange(spares_lost_, spares_lost) < spares_lost) has_met_dead_end_ = departures_.has_lost_any();
   memo_price_ = policy::price_of_memo_entries(
@@ -81,15 +84,30 @@ void Director::weigh_losses(Time now) {
     return recall("a shard of a table was lost, and so was its spare");
   if (!loss_) return;
   const Departures::Loss loss = *std::exchange(loss_, std::nullopt);
-  if (price &&
-      policy::should_go_back(std::min(loss.stake, work), *price, departures_.record(now).futile_runs)) {
+  const Duration stake = policy::stake_of(loss.stake, work);
+  spdlog::debug("{} nodes are lost, with {:.2f} s at stake, and going back costs {:.2f} s", loss.nodes.size(),
+                seconds(stake), seconds(price.value_or(Duration::max())));
+  if (price && policy::should_go_back(stake, *price, departures_.record(now).futile_runs)) {
     for (const net::Peer& node : loss.nodes) {
       if (!tree_.roster().is_present(tree_.roster().place_of(node).value_or(0)))
         lessons_.add_unfit_hosts(node.bytes());
     }
     return recall("a node was lost, and a repair might have cost more");
   }
-  if (loss.stake > Duration{}) departures_.count_loss();
+  if (loss.stake > Duration{}) departures_.count_loss(now);
+  if (price && loss.stake == policy::kUnboundedStake)
+    repair_overdue_at_ = std::min(repair_overdue_at_, now + *price);
+}
+
+// After a commit. A doubt alone may be about a value that nothing will ever need.
+bool Director::is_repair_hopeless(Time now) {
+  if (offered_sound_) {
+    repair_overdue_at_ = kNever;
+    repairs_when_overdue_.reset();
+  }
+  if (now < repair_overdue_at_) return false;
+  const std::optional<uint64_t> earlier = std::exchange(repairs_when_overdue_, repairs_);
+  return policy::kGoingBack && earlier && *earlier < repairs_ && price_of_going_back(now);
 }
 
 // The next run need not wait for that room. But if most nodes leave, they are being restarted or replaced.
@@ -119,7 +137,7 @@ bool Director::answer_notices(bool is_committed, Time now) {
     gathering_.ask_for_cut();
     return false;
   }
-  const Duration stake = std::min(std::exchange(leaving_stake_, {}), work_so_far(now));
+  const Duration stake = policy::stake_of(std::exchange(leaving_stake_, {}), work_so_far(now));
   const std::optional<Duration> price = price_of_going_back(now);
   if (price && policy::should_go_back(stake, *price, /*futile_runs=*/0)) {
     recalled_since_ = "a node gave notice, and handed its work over";

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "base/spin_lock.h"
 #include "base/time.h"
@@ -22,7 +23,7 @@ class Grains {
     uint32_t code = 0;
     uint64_t depth_words = 0;
 
-    bool operator==(const Key&) const = default;
+    auto operator<=>(const Key&) const = default;
     // Use its high bits.
     [[nodiscard]] uint64_t hash() const { return (code + depth_words) * 0x9e3779b97f4a7c15; }
   };
@@ -64,6 +65,17 @@ class Grains {
   }
   [[nodiscard]] std::optional<Duration> mean_at_any_depth(uint32_t code) const {
     return mean({code, kAnyDepth});
+  }
+
+  // In order.
+  [[nodiscard]] std::vector<std::pair<Key, Duration>> means() const {
+    const std::scoped_lock guard(lock_);
+    std::vector<std::pair<Key, Duration>> all;
+    for (const auto& [key, mean] : means_) {
+      if (key.second != kAnyDepth) all.emplace_back(Key{key.first, key.second}, mean);
+    }
+    std::ranges::sort(all);
+    return all;
   }
 
   // A spark has run for so long without making another, and has then ended or made one.

@@ -69,6 +69,27 @@ TEST(Losses, SendAJobBackOnlyIfThatIsFarBelowTheStake) {
   EXPECT_TRUE(should_go_back_from_dead_end(1min, 30s));
 }
 
+TEST(Losses, OfValuesAreNotRepairedToSaveAFewSeconds) {
+  EXPECT_TRUE(should_go_back(stake_of(kUnboundedStake, 2s), 2s, 0));
+  EXPECT_FALSE(should_go_back(stake_of(kUnboundedStake, 2min), 1min, 0));
+  EXPECT_FALSE(should_go_back(stake_of(1s, 2s), 2s, 0));
+}
+
+TEST(Snapshots, BeginInTimeToBeCommittedBeforeALoss) {
+  const SnapshotCost last{.evaluators = 1s, .elapsed = 3s, .heap_bytes = kGiB};
+  EXPECT_GT(lead_before_loss(last, kGiB), 3s);
+  EXPECT_GT(lead_before_loss(last, 2 * kGiB), lead_before_loss(last, kGiB) + 1s);
+}
+
+TEST(Snapshots, WaitForASuccessorOnlyIfAHostWouldLoadTwoLargeParts) {
+  const auto wait = [](const std::vector<uint64_t>& parts, size_t nodes) {
+    return wait_for_successors(place_parts(parts, std::vector<uint64_t>(nodes, 8 * kGiB)).excess_bytes, 1);
+  };
+  EXPECT_GT(wait({kGiB, kGiB, kGiB}, 2), 1s);
+  EXPECT_EQ(wait({kGiB, kGiB, kGiB}, 3), 0s);
+  EXPECT_LT(wait({kGiB, kGiB, 1000}, 2), 1ms);
+}
+
 TEST(Snapshots, ArePassedOverAsTroublesMount) {
   EXPECT_TRUE(may_restore(6, 5, /*is_newest=*/true));
   EXPECT_FALSE(may_restore(7, 5, /*is_newest=*/true));

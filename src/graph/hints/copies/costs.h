@@ -81,6 +81,8 @@ class Costs {
   void set_round_trip(Duration round_trip);
 
   void add(CodeNumber code, const Samples& samples);
+  // With the evaluators stopped.
+  [[nodiscard]] const Samples& samples(CodeNumber code) const { return codes_[code].samples; }
   void note_spark(CodeNumber code);
   // Another node has found the code cheap, and sent a copy. Returns whether that is news.
   bool vouch(CodeNumber code);
