@@ -528,6 +528,7 @@ void Director::on_committed(Time now) {
   unsound_commits_ = offered_sound_ ? 0 : unsound_commits_ + 1;
   if (offered_sound_) {
     sound_work_ = saved_work_;
+    sound_call_age_ = call_age_;
     fallback_ = std::move(offered_);
   }
   if (!offered_sound_ && unsound_commits_ % policy::kDoubtsPerCensus == 0) gathering_.order_census(now);

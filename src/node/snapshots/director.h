@@ -194,6 +194,9 @@ class Director {
   uint64_t repairs_ = 0;
   std::optional<uint64_t> repairs_when_overdue_;  // At the last commit since then.
   Duration memo_price_{};
+  // Of the oldest call of a kernel, which no snapshot holds: now, and at the newest sound one.
+  Duration call_age_{};
+  Duration sound_call_age_{};
   double spares_lost_ = 0;
   bool has_met_dead_end_ = false;
   std::string recalled_since_;
