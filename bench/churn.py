@@ -85,7 +85,8 @@ class Site:
 
     def spawn(self, name: str, cores: list[int], words: list[str]) -> None:
         command = ["taskset", "-c", ",".join(map(str, cores)), self.options.lazuli, *words, self.cluster,
-                   f"--name={name}", f"--data={self.folder / name}", *(["--log-level=debug"] if self.options.logs else [])]
+                   f"--name={name}", f"--data={self.folder / name}",
+                   f"--log-level={'debug' if self.options.logs else 'info'}"]
         with open(self.folder / f"{name}.log", "wb") as log:
             self.processes[name] = subprocess.Popen(command, env=self.environment, stdin=subprocess.DEVNULL,
                                                     stdout=log, stderr=log)
@@ -212,7 +213,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--timeout", type=float, default=400, metavar="SECONDS", help="for each run")
     parser.add_argument("--budget", type=float, default=800, metavar="SECONDS", help="for all runs together")
-    parser.add_argument("--logs", type=Path, metavar="DIR", help="keep the servers' debug logs there, and the faults' times")
+    parser.add_argument("--logs", type=Path, metavar="DIR", help="keep debug logs and the faults' times there")
     parser.add_argument("--lazuli", type=Path, default=BENCH.parent / "build/bin/lazuli")
     options = parser.parse_args()
     for name, long, short in (("nodes", 8, 4), ("every", 15, 2), ("third_at", THIRD_AT_S, 10), ("patience", 2, 4)):
