@@ -4,6 +4,7 @@
 #include <ucontext.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <cstring>
 #include <mutex>
@@ -20,8 +21,6 @@ namespace {
 
 constexpr size_t kSmallPageBytes = 4096;
 constexpr size_t kHugePageBytes = size_t{2} << 20;
-// Up to here, writing zeros is quicker than taking the pages anew.
-constexpr size_t kKeptMemoryBytes = size_t{512} << 10;
 constexpr size_t kKeptStackBytes = size_t{256} << 10;
 
 // What lazuli_kernel_resume takes from the stack.
@@ -36,17 +35,18 @@ struct FirstFrame {
 
 static_assert(sizeof(Context) % 16 == 0 && kStackBytes == 0x3fffffff + 1);
 
-constinit thread_local const Arena* running = nullptr;
+constinit thread_local Arena* running = nullptr;
 struct sigaction former_action;
 
-// Any other fault comes again, and then has its usual effect.
+// Any other fault comes again, and then has its usual effect. So does one on a page that the system will not
+// open.
 void on_fault(int number, siginfo_t* fault, void* state) {
-  const auto address = reinterpret_cast<uintptr_t>(fault->si_addr);
-  const bool was_sent = fault->si_code <= 0;
-  if (was_sent || running == nullptr ||
-      address - reinterpret_cast<uintptr_t>(running->memory()) >= kReachBytes) {
-    sigaction(number, &former_action, nullptr);
-    if (was_sent) __builtin_trap();
+  if (fault->si_code <= 0) __builtin_trap();  // Another process has sent it.
+  const uint64_t address = running == nullptr ? kReachBytes
+                                              : reinterpret_cast<uintptr_t>(fault->si_addr) -
+                                                    reinterpret_cast<uintptr_t>(running->memory());
+  if (address >= kReachBytes || address < running->context().memory_bytes) {
+    if (address >= kReachBytes || !running->pages().open(address)) sigaction(number, &former_action, nullptr);
     return;
   }
   running->context().request = static_cast<uint64_t>(Request::kTrap);
@@ -77,18 +77,16 @@ void catch_faults_of_this_thread() {
   throw heap::OutOfMemory("out of memory: the system refuses a kernel {} bytes of address space", bytes);
 }
 
-}  // namespace
-
-Arena::Arena() {
+// Gives the address of the memory.
+char* reserve() {
   constexpr size_t kBytes = 2 * kStackBytes + kReachBytes;
   void* mapped = mmap(nullptr, kBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (mapped == MAP_FAILED) refused(kBytes);
   const auto address = reinterpret_cast<uintptr_t>(mapped);
   const size_t before = heap::round_up(address, kStackBytes) - address;
   char* const start = static_cast<char*>(mapped) + before;
-  memory_ = start + kStackBytes;
   if (before > 0) munmap(mapped, before);
-  munmap(memory_ + kReachBytes, kStackBytes - before);
+  munmap(start + kStackBytes + kReachBytes, kStackBytes - before);
   // A snapshot's writer has no use for it, and would take long to fork.
   madvise(start, kStackBytes + kReachBytes, MADV_DONTFORK);
   madvise(start, kStackBytes + kReachBytes, MADV_NOHUGEPAGE);
@@ -96,6 +94,23 @@ Arena::Arena() {
     munmap(start, kStackBytes + kReachBytes);
     refused(kStackBytes);
   }
+  return start + kStackBytes;
+}
+
+}  // namespace
+
+Arena::Visit::Visit(Arena& arena) {
+  catch_faults_of_this_thread();
+  running = &arena;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+}
+
+Arena::Visit::~Visit() {
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  running = nullptr;
+}
+
+Arena::Arena() : memory_(reserve()) {
   context().move = std::memmove;
   context().fill = std::memset;
   context().suspend = lazuli_kernel_suspend;
@@ -106,11 +121,9 @@ Arena::~Arena() { munmap(memory_ - kStackBytes, kStackBytes + kReachBytes); }
 size_t Arena::stack_bytes() const { return memory_ - static_cast<char*>(context().own_stack); }
 
 void Arena::resize(uint64_t bytes) {
-  const auto [low, high] = std::minmax(bytes, context().memory_bytes);
-  if (low < high &&
-      mprotect(memory_ + low, high - low, bytes == high ? PROT_READ | PROT_WRITE : PROT_NONE) != 0)
-    refused(high - low);
+  if (!pages_.resize(bytes)) refused(bytes);
   context().memory_bytes = bytes;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
 }
 
 void Arena::start(uintptr_t entry) {
@@ -123,24 +136,12 @@ void Arena::start(uintptr_t entry) {
 }
 
 void Arena::resume() {
-  catch_faults_of_this_thread();
   context().request = static_cast<uint64_t>(Request::kPause);
-  running = this;
   lazuli_kernel_resume(memory_);
-  running = nullptr;
-}
-
-void Arena::use_huge_pages() {
-  if (!std::exchange(has_huge_pages_, true)) madvise(memory_, kReachBytes, MADV_HUGEPAGE);
 }
 
 void Arena::clear() {
-  if (std::exchange(has_huge_pages_, false)) madvise(memory_, kReachBytes, MADV_NOHUGEPAGE);
-  if (const uint64_t bytes = context().memory_bytes; bytes <= kKeptMemoryBytes) {
-    std::memset(memory_, 0, bytes);
-  } else {
-    madvise(memory_, bytes, MADV_DONTNEED);
-  }
+  pages_.clear();
   // A stack that has passed this page has almost surely left a return address in it.
   const auto* const page = reinterpret_cast<uint64_t*>(memory_ - kKeptStackBytes - kSmallPageBytes);
   if (std::any_of(page, page + kSmallPageBytes / sizeof *page, std::identity()))

@@ -6,11 +6,21 @@
 #include <cstdint>
 
 #include "kernel/abi.h"
+#include "kernel/pages.h"
 
 namespace lazuli::kernel {
 
 class Arena {
  public:
+  // While one exists, its thread may touch the arena's memory, or resume it.
+  class Visit {
+   public:
+    explicit Visit(Arena& arena);
+    Visit(const Visit&) = delete;
+    Visit& operator=(const Visit&) = delete;
+    ~Visit();
+  };
+
   // This and resize() throw heap::OutOfMemory if the system refuses them.
   Arena();
   Arena(const Arena&) = delete;
@@ -20,6 +30,7 @@ class Arena {
   [[nodiscard]] char* memory() const { return memory_; }
   [[nodiscard]] Context& context() const { return reinterpret_cast<Context*>(memory_)[-1]; }
   [[nodiscard]] size_t stack_bytes() const;
+  Pages& pages() { return pages_; }
 
   // Any access from there on is a trap. It may shrink only while all is zero.
   void resize(uint64_t bytes);
@@ -27,14 +38,12 @@ class Arena {
   void start(uintptr_t entry);
   // Runs the kernel until it makes a request. A bad access is one for a trap.
   void resume();
-  // Until clear(). It pays only in a long call, since each such page takes about 0.1 ms to make.
-  void use_huge_pages();
   // Makes the memory zero again, and gives all but a little back to the system.
   void clear();
 
  private:
-  char* memory_ = nullptr;
-  bool has_huge_pages_ = false;
+  char* memory_;
+  Pages pages_{memory_};
 };
 
 }  // namespace lazuli::kernel

@@ -93,7 +93,8 @@ bool Call::serve(const Wasi::Given& given) {
 }
 
 std::optional<int32_t> Call::step(const Wasi::Given& given) {
-  std::exchange(has_begun_, true) ? arena_->use_huge_pages() : begin();
+  const Arena::Visit visit(*arena_);
+  std::exchange(has_begun_, true) ? arena_->pages().use_huge_pages() : begin();
   do {
     if (is_served_) arena_->resume();
     is_served_ = serve(given);

@@ -74,6 +74,24 @@ main = mapM_ (\\i -> B.putStrLn (snd (run (Kernel "k" 16) ["{mib}", show i] B.em
     assert lazuli.ok("eval", kernel, main) == "7 1 0 0 1 1 0 669a1a14\n" * 3
 
 
+def test_no_call_finds_what_an_earlier_one_wrote_anywhere(lazuli, program, tmp_path):
+    kernel = from_c(tmp_path, """#include <stdlib.h>
+volatile char field[100 << 16];
+int main(int argc, char **argv) {
+  int seed = atoi(argv[1]), more = seed % 250 ? seed % 5 : 600, dirt = 0;
+  volatile char *fresh = (char *)(__builtin_wasm_memory_grow(0, more) << 16);
+  for (int i = 0; i < more; ++i) dirt += fresh[(i << 16) + 9]++;
+  for (int i = 0; i < (seed % 170 ? 3 : 50); ++i) dirt += field[(seed / 40 + 2 * i) % 100 << 16]++;
+  return dirt + 1;
+}
+""")
+    main = program("""import Control.Kernel
+import Data.ByteString (empty)
+main = print (sum [fst (run (Kernel "k" 64) [show i] empty) | i <- [1 .. 3000 :: Int]])
+""")
+    assert lazuli.ok("eval", kernel, main) == "3000\n"
+
+
 def test_cpp_and_its_library_work(call, tmp_path):
     kernel = from_c(tmp_path, """#include <iostream>
 #include <map>
