@@ -70,6 +70,8 @@ int run(const Options& options) {
     shape.settings.nursery_bytes = 64 << 10;
     shape.settings.safe_points_per_run = 500;
   } else {
+    // Simulated threads take turns, so the heap would give each the small nursery of a thread that is alone.
+    if (options.threads > 1) shape.settings.nursery_bytes = size_t{8} << 20;
     ticker = std::jthread([&](const std::stop_token& stop) {
       for (; !stop.stop_requested(); std::this_thread::sleep_for(200us)) {
         for (size_t evaluator = 0; evaluator < options.threads; ++evaluator)

@@ -59,7 +59,7 @@ Time Collection::step(Time now) {
     return kNever;
   const Duration guess = kFixedCost + (heap.old_bytes() + tables_.machine.stack_bytes()) * kCostPerByte +
                          tables_.directory.page_count() * kCostPerPage;
-  const Duration cost = std::clamp(last_cost_, guess, kMostCostPerGuess * guess);
+  const Duration cost = std::clamp(heap.statistics().last_major_time, guess, kMostCostPerGuess * guess);
   const Duration rest = is_hurried_ ? std::max(kLeastHurriedRest, kHurriedRestPerCost * cost)
                                     : std::max(kLeastRest, kRestPerCost * cost);
   const Time due = collected_at_ + nodes_per_core_ * rest;
@@ -157,11 +157,9 @@ void Collection::sweep(heap::Collector& collector) {
   tables_.directory.sweep_placeholders(collector);
   if (!collector.is_major()) return;
   is_mostly_spare_ = collector.kept_bytes() > 2 * used_bytes_;
-  last_cost_ = tables_.host.now() - collected_at_;
-  spdlog::debug(
-      "kept in {} ms: {} MiB for tasks, {} with holds, {} with the cache, {} with recipes; regions {}",
-      last_cost_ / 1ms, task_bytes_ >> 20, used_bytes_ >> 20, needed_bytes_ >> 20,
-      collector.kept_bytes() >> 20, regions_.bytes() >> 20);
+  spdlog::debug("kept {} MiB for tasks, {} with holds, {} with the cache, {} with recipes; regions {}",
+                task_bytes_ >> 20, used_bytes_ >> 20, needed_bytes_ >> 20, collector.kept_bytes() >> 20,
+                regions_.bytes() >> 20);
 }
 
 }  // namespace lazuli::graph

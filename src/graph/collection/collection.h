@@ -67,7 +67,6 @@ class Collection final : public Component, private heap::Roots {
   size_t needed_bytes_ = 0;
   size_t task_bytes_ = 0;
   bool is_mostly_spare_ = false;
-  Duration last_cost_{};
   Growth cache_growth_;
   Time collected_at_;
   Time cache_aged_at_;
