@@ -135,11 +135,13 @@ bool Packer::cut_heads(std::span<const Value> roots) {
 void Packer::set_limits(std::span<const Value> roots) {
   const size_t fixed_bytes = tables_.options.packet_bytes;
   limit_ = private_limit_ = fixed_bytes != 0 ? fixed_bytes : plan_.budget_bytes;
-  const auto fits = [&](Measure::Scope scope) {
+  const auto fits = [&](Measure::Scope scope, size_t most_bytes = SIZE_MAX) {
     return plan_.whole_bytes > 0 && fixed_bytes == 0 &&
-           measure_.fits(roots, plan_.reader, scope, plan_.whole_bytes);
+           measure_.fits(roots, plan_.reader, scope, std::min(most_bytes, plan_.whole_bytes));
   };
-  const bool fits_as_it_is = fits(Measure::Scope::All);
+  // A loan is packed while every evaluator stands still, whereas they seal regions side by side.
+  const bool is_loan = plan_.roots == Plan::Roots::Sparks;
+  const bool fits_as_it_is = fits(Measure::Scope::All, is_loan ? plan_.budget_bytes : SIZE_MAX);
   const uint64_t declared = regions_.declared();
   const bool is_strict = !fits_as_it_is && cut_heads(roots);
   if (fixed_bytes != 0) return;
@@ -152,7 +154,7 @@ void Packer::set_limits(std::span<const Value> roots) {
   if (plan_.whole_bytes == 0 || is_strict) return;
   // The measure leaves out addresses.
   const size_t whole_limit = 4 * plan_.whole_bytes;
-  if (fits_as_it_is || (regions_.declared() != declared && fits(Measure::Scope::All))) {
+  if (fits_as_it_is || ((is_loan || regions_.declared() != declared) && fits(Measure::Scope::All))) {
     limit_ = private_limit_ = whole_limit;
     plan_.order = Order::DepthFirst;
   } else if (fits(Measure::Scope::Private)) {

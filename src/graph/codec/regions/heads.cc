@@ -131,7 +131,7 @@ Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
   if (const Origin origin = Origins::may_have(value.header()) ? regions_.origins().find(value) : Origin{})
     return origin.region->is_declined ? Verdict::Lazy : Verdict::Large;
   Looks& looks = looks_[place.family];
-  const bool is_familiar = use_ == Use::Result && looks.is_familiar();
+  const bool is_familiar = use_ != Use::Fetched && looks.is_familiar();
   Verdict verdict = probe(value, least_words, is_familiar);
   looks.large = verdict == Verdict::Large ? looks.large + 1 : 0;
   if (verdict == Verdict::Small) return verdict;
@@ -159,7 +159,7 @@ Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
                               : Origin{};
     if (!origin) return Verdict::Lazy;
     origin.region->is_headless = is_whole;
-    if (use_ == Use::Result) regions_.note_result(*origin.region);
+    if (use_ != Use::Fetched) regions_.foresee(*origin.region, /*is_input=*/use_ == Use::Input);
   }
   for (size_t i = 0; is_head && i < header.pointers(); ++i) {
     const Value part = look(tables_.machine, follow_selectors(value.pointer(i)));

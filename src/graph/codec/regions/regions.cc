@@ -188,8 +188,8 @@ bool Regions::is_long(const char8_t* piece) const {
   return piece::prefix_at(piece).length > kPiecesPerLong * sizes_.piece_bytes;
 }
 
-void Regions::note_result(const Region& region) {
-  const size_t least_pieces = region.may_have_columns ? kPiecesPerOutbox : kPiecesPerLongSeal;
+void Regions::foresee(const Region& region, bool is_input) {
+  const size_t least_pieces = is_input ? 0 : region.may_have_columns ? kPiecesPerOutbox : kPiecesPerLongSeal;
   const int64_t foresight = foresight_[region.label.family];
   if (!policy::kEarlySeals.applies(foresight >= 0)) return;
   if (policy::kEarlySeals.applies(region.label.estimate_bytes >= least_pieces * sizes_.piece_bytes))

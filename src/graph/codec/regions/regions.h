@@ -97,8 +97,8 @@ class Regions final : public Component, public machine::Opener {
   heap::Heap& heap();
   CodeTable& code();
 
-  // For one that has just been declared of a spark's result. See Note [Outboxes].
-  void note_result(const Region& region);
+  // For one that has just been declared of a spark's input or result. See Note [Outboxes].
+  void foresee(const Region& region, bool is_input);
   [[nodiscard]] bool has_foreseen() const { return !foreseen_.empty(); }
   // Those that should be sealed now.
   std::vector<Region*> take_foreseen();

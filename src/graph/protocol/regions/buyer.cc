@@ -77,8 +77,9 @@ void Buyer::want(Value remote, uint64_t task) {
                task);
   earn(family, region.home(), earns(region, reference.piece) ? 1 : 0, {});
   if (family.is_read_in_columns()) buy_habits(family);
+  ++region.supply.waits;
   ask_for(region, reference.piece, reference.span);
-  if (region.is_rooted && ++region.supply.waits >= policy::kWaitsPerWhole) buy_rest(region);
+  if (region.is_rooted && region.supply.waits >= policy::kWaitsPerWhole) buy_rest(region);
   sort_leads();
   buy_leads(family);
   if (region.is_rooted)
@@ -237,7 +238,16 @@ void Buyer::ask_for(Region& region, uint32_t piece, uint32_t span) {
              : std::min(credit_bytes, likely_bytes));
   }
   if (!region.is_known() || region.supply.is_asked[region.index_of(piece)]) return;
-  ask(region, region.below(piece, span, credit_bytes, false), true);
+  const PieceRange range = region.below(piece, span, credit_bytes, false);
+  ask(region, range, true);
+  if (region.is_rooted || !policy::kBuying) return;
+  // Other regions lead here, to pieces that lie side by side. Each further wait buys twice as many of those.
+  const auto reach =
+      static_cast<uint32_t>(std::min<uint64_t>((uint64_t{1} << std::clamp(region.supply.waits, 1U, 24U)) - 2,
+                                               credit_bytes / region.mean_piece_bytes()));
+  ask(region,
+      {range.first - std::min(range.first, reach), std::min(range.end + reach, region.manifest().pieces)},
+      false);
 }
 
 void Buyer::buy_column(Family& family, uint32_t column) {
