@@ -158,7 +158,7 @@ class Evaluation : public Work,
   void end(Ending ending);
 
   // evaluation_slices.cc
-  void seal(Time& now);
+  void convert(Time& now);
   void report(uint8_t news);
   // Returns the news.
   uint8_t run_tasks(Time& now);

@@ -47,6 +47,9 @@ void Evaluation::perform(Activity activity, Time& now, const Work& work) {
 
 void Evaluation::on_bulk(const net::Message& message, Time now) {
   if (ending_) return;
+  // An earlier message may have stopped the evaluators, who need not wait while bytes are copied.
+  if (pauses_.is_under_way()) news_ |= kAttention;
+  pauses_.end(now);
   const heap::Heap::Access access(machine_.heap());
   now_ = std::max(now_, now);
   if (global_heap_.on_bulk(message.from, message.bytes)) next_graph_step_ = kAtOnce;
@@ -55,6 +58,7 @@ void Evaluation::on_bulk(const net::Message& message, Time now) {
     next_graph_step_ = std::min(next_graph_step_, now + kSealWatch);
     context_.crew.summon_all();
   }
+  if (global_heap_.has_arrivals()) context_.crew.on_work();
   timeline_.add(Activity::kCommunicating, now, context_.clock.read(now));
 }
 

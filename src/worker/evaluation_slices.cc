@@ -10,15 +10,19 @@ Time Evaluation::next_work(Time now) {
   if (heap::this_evaluator() == 0 && is_streaming_) return kNever;
   if (!may_run_) return kNever;
   const Time next = scheduler_.next_work(now);
-  return machine_.heap().stock().wants_touch() ? now : next;
+  return machine_.heap().stock().wants_touch() || global_heap_.has_arrivals() ? now : next;
 }
 
-void Evaluation::seal(Time& now) {
+void Evaluation::convert(Time& now) {
   const Time start = now;
   try {
     const heap::Heap::Access access(machine_.heap());
     if (machine_.evaluators() > 1) scheduler_.release();
-    if (global_heap_.seal()) context_.node.wake();
+    if (!global_heap_.has_seals()) {
+      global_heap_.decode_ahead();
+    } else if (global_heap_.seal()) {
+      context_.node.wake();
+    }
   } catch (const std::exception&) {
     const std::scoped_lock lock(mutex_);
     if (!trouble_) trouble_ = std::current_exception();
@@ -29,7 +33,9 @@ void Evaluation::seal(Time& now) {
 }
 
 void Evaluation::run(Time& now) {
-  if (global_heap_.has_seals()) return seal(now);
+  if (global_heap_.has_seals() ||
+      (may_run_ && global_heap_.has_arrivals() && scheduler_.next_work(now) > now))
+    return convert(now);
   if (heap::Stock& stock = machine_.heap().stock();
       stock.wants_touch() && scheduler_.next_work(now) > now && stock.touch())
     now = context_.clock.read(now);

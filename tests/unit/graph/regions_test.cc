@@ -145,8 +145,7 @@ TEST(Regions, ANewVersionCostsItsChangesWhoeverMakesIt) {
     EXPECT_EQ(sum(heaps[1 - maker], heaps.share(maker, 1 - maker, version).value.get()),
               4 * kLeaves + kChanges);
     const uint64_t bytes = counters(heaps[maker]).bytes_sent - before;
-    EXPECT_LT(bytes, kChanges * 4000);
-    KNOWN_BUG(EXPECT_LT(bytes, kChanges * 2000), "kChanges");
+    EXPECT_LT(bytes, kChanges * 2000);
   }
 }
 

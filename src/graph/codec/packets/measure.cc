@@ -8,10 +8,13 @@ constexpr size_t kMentionBytes = 16;
 
 }  // namespace
 
-bool Measure::fits(std::span<const Value> roots, PeerId reader, Scope scope, size_t limit_bytes) {
+bool Measure::fits(std::span<const Value> roots, PeerId reader, Scope scope, size_t limit_bytes,
+                   size_t most_objects) {
   size_t bytes = 0;
+  size_t objects = 0;
   const auto count = [&](Value object) {
     bytes += least_bytes(object) + object.header().pointer_count();
+    ++objects;
     walk_.push(object, 0, object.header().pointer_count());
   };
   const auto is_left_out = [&](Value object) {
@@ -34,7 +37,7 @@ bool Measure::fits(std::span<const Value> roots, PeerId reader, Scope scope, siz
     if (const Value value = follow(root); !value.is_immediate() && value.kind() <= Kind::Selector)
       count(value);
   }
-  while (!walk_.empty() && bytes <= limit_bytes) {
+  while (!walk_.empty() && bytes <= limit_bytes && objects <= most_objects) {
     const Value value = follow_selectors(walk_.top().slot());
     const bool is_variable = !walk_.top().object.is_evaluated();
     walk_.advance();
@@ -42,7 +45,7 @@ bool Measure::fits(std::span<const Value> roots, PeerId reader, Scope scope, siz
         value.is_evaluated() ? !value.is_immediate() : is_variable && value.header().is_thunk();
     if (is_sent && !is_left_out(value)) count(value);
   }
-  return bytes <= limit_bytes;
+  return bytes <= limit_bytes && objects <= most_objects;
 }
 
 }  // namespace lazuli::graph

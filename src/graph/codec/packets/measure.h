@@ -19,7 +19,8 @@ class Measure {
 
   // Counts what the roots reach that `reader` lacks, through data and through the free variables of thunks
   // that could be lent with them. Sharing among the objects only makes it answer no too soon.
-  bool fits(std::span<const Value> roots, PeerId reader, Scope scope, size_t limit_bytes);
+  bool fits(std::span<const Value> roots, PeerId reader, Scope scope, size_t limit_bytes,
+            size_t most_objects = SIZE_MAX);
 
  private:
   Tables& tables_;

@@ -21,6 +21,8 @@ constexpr size_t kHeadBytesPerRoot = 192;
 constexpr size_t kMaxNodeElements = 64;
 constexpr size_t kEstimateSteps = 4096;
 constexpr size_t kMaxRelayedRegions = 8;
+constexpr size_t kObjectsPerLoan = 2048;
+constexpr size_t kObjectsPerSpark = 32;
 constexpr size_t kManyCuts = 256;
 constexpr size_t kGraphCuts = 8;
 
@@ -135,13 +137,14 @@ bool Packer::cut_heads(std::span<const Value> roots) {
 void Packer::set_limits(std::span<const Value> roots) {
   const size_t fixed_bytes = tables_.options.packet_bytes;
   limit_ = private_limit_ = fixed_bytes != 0 ? fixed_bytes : plan_.budget_bytes;
-  const auto fits = [&](Measure::Scope scope, size_t most_bytes = SIZE_MAX) {
+  const auto fits = [&](Measure::Scope scope, size_t most_objects = SIZE_MAX) {
     return plan_.whole_bytes > 0 && fixed_bytes == 0 &&
-           measure_.fits(roots, plan_.reader, scope, std::min(most_bytes, plan_.whole_bytes));
+           measure_.fits(roots, plan_.reader, scope, plan_.whole_bytes, most_objects);
   };
   // A loan is packed while every evaluator stands still, whereas they seal regions side by side.
   const bool is_loan = plan_.roots == Plan::Roots::Sparks;
-  const bool fits_as_it_is = fits(Measure::Scope::All, is_loan ? plan_.budget_bytes : SIZE_MAX);
+  const bool fits_as_it_is =
+      fits(Measure::Scope::All, is_loan ? kObjectsPerLoan + roots.size() * kObjectsPerSpark : SIZE_MAX);
   const uint64_t declared = regions_.declared();
   const bool is_strict = !fits_as_it_is && cut_heads(roots);
   if (fixed_bytes != 0) return;

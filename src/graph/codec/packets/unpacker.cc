@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "graph/codec/messages.h"
+#include "policy/reading.h"
 
 namespace lazuli::graph {
 namespace {
@@ -23,7 +24,11 @@ Value Unpacker::unpack_reply(ByteReader& in, PeerId sender, Value route) {
 
 std::span<const Value> Unpacker::unpack_sparks(ByteReader& in, PeerId sender) {
   has_sparks_ = true;
+  ++loans_;
+  cached_.clear();
   unpack(in, sender, {});
+  if (const Value first = roots_.empty() ? Value{} : follow(roots_.front()); !first.is_evaluated())
+    uncache_older(first.header().low());
   // A stream that came with its spark serves no later loan, and its head would keep all that is read of it.
   if (!roots_.empty() && !roots_.front().is_immediate()) {
     for (const Value variable : roots_.front().pointers()) {
@@ -34,6 +39,27 @@ std::span<const Value> Unpacker::unpack_sparks(ByteReader& in, PeerId sender) {
   yield_.frontier.bytes = 0;
   yield_.frontier.is_input = yield_.frontier.is_common = true;
   return roots_;
+}
+
+void Unpacker::cache(Entry entry) {
+  tables_.directory.cache(entry);
+  cached_.push_back(tables_.directory.address(entry));
+  last_loans_[cached_.back()] = loans_;
+}
+
+// In a program that works in rounds, the cache would otherwise keep dozens of those, here and at their homes.
+void Unpacker::uncache_older(uint32_t code) {
+  std::deque<Loan>& loans = recent_loans_[code];
+  loans.push_back({loans_, std::exchange(cached_, {})});
+  if (loans.size() <= policy::kCachedLoans) return;
+  for (const Address address : loans.front().cached) {
+    const auto last = last_loans_.find(address);
+    if (last == last_loans_.end() || last->second != loans.front().number) continue;
+    last_loans_.erase(last);
+    if (const Entry entry = tables_.directory.find(address); entry != kNoEntry)
+      tables_.directory.clear(entry, Flag::Cached);
+  }
+  loans.pop_front();
 }
 
 // Until the end, an object may be reachable while its pointers are unwritten. So nothing here may read a
@@ -263,7 +289,7 @@ Value Unpacker::read_region(Place place) {
   if (!value.is_evaluated()) leads_.push_back({mention.label.address, mention.piece, mention.span});
   // The next loan is likely to mention it too.
   if (has_sparks_ && !value.is_immediate() && (mention.is_held || mention.piece == piece::kRoot))
-    tables_.directory.cache(tables_.directory.name(value));
+    cache(tables_.directory.name(value));
   return value;
 }
 
@@ -305,7 +331,7 @@ Value Unpacker::add_named(Value object, Place place) {
     yield_.surplus += value == object ? -1 : 1;
     directory.add_reader(entry, sender_);
     // The first spark's free variables are likely to be those of later loans.
-    if (has_sparks_ && place.parent == 0) directory.cache(entry);
+    if (has_sparks_ && place.parent == 0) cache(entry);
   } else {
     keep_borrowed(entry, place.parent == Positions::kRoot);
   }
@@ -392,7 +418,7 @@ Value Unpacker::read_reference(uint8_t op, Place place) {
   const Value value = tables_.directory.value(entry);
   if (has_sparks_ && !copying_.trees.has(address) &&
       (is_known || (!value.is_immediate() && value.is_evaluated())))
-    tables_.directory.cache(entry);
+    cache(entry);
   return value;
 }
 

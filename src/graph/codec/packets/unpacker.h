@@ -1,7 +1,10 @@
 // Turns packets into objects. Not thread-safe.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
+#include <deque>
 #include <span>
 #include <tuple>
 #include <vector>
@@ -46,6 +49,11 @@ class Unpacker {
     bool is_spine = true;
   };
 
+  struct Loan {
+    uint64_t number = 0;
+    std::vector<Address> cached;
+  };
+
   static Place place_of(const Walk::Frame& frame);
   Walk::Frame frame_for(Value object, Place place);
 
@@ -70,6 +78,8 @@ class Unpacker {
   Value add_recipe(Value thunk, Place place);
   Value add_copy(Value thunk, Address address, Place place);
   void keep_borrowed(Entry entry, bool is_root);
+  void cache(Entry entry);
+  void uncache_older(uint32_t code);
 
   Tables& tables_;
   Regions& regions_;
@@ -89,6 +99,10 @@ class Unpacker {
   std::vector<std::pair<Value, Address>> recipes_;
   std::vector<std::pair<Branches::Name, Value>> branches_;
   Yield yield_;
+  uint64_t loans_ = 0;
+  std::vector<Address> cached_;                                   // By this loan.
+  absl::flat_hash_map<uint32_t, std::deque<Loan>> recent_loans_;  // By the code of their first spark.
+  absl::flat_hash_map<Address, uint64_t> last_loans_;             // Which of those has last cached each.
 };
 
 }  // namespace lazuli::graph

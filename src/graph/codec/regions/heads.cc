@@ -159,7 +159,7 @@ Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
                               : Origin{};
     if (!origin) return Verdict::Lazy;
     origin.region->is_headless = is_whole;
-    if (use_ != Use::Fetched) regions_.foresee(*origin.region, /*is_input=*/use_ == Use::Input);
+    if (use_ == Use::Result) regions_.note_result(*origin.region);
   }
   for (size_t i = 0; is_head && i < header.pointers(); ++i) {
     const Value part = look(tables_.machine, follow_selectors(value.pointer(i)));

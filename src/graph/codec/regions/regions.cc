@@ -42,6 +42,8 @@ std::optional<Value> own_exit(const Region& region, uint32_t number) {
 void note_reading(Family& family, const Reference& reference, uint64_t bytes) {
   Region& region = reference.region();
   const bool is_root = reference.piece == piece::kRoot;
+  if (!region.is_decoded_ahead) family.sample_read_bytes.fetch_add(bytes, std::memory_order_relaxed);
+  if (region.is_decoded_ahead) bytes = is_root ? region.manifest().bytes : 0;
   family.read_bytes.fetch_add(bytes, std::memory_order_relaxed);
   if (!reference.is_column && !(is_root && region.label.column != kNoColumn)) return;
   ++family.readings_of(region.column_of(reference.piece));
@@ -129,15 +131,37 @@ std::optional<Value> Regions::decode(Value remote, const Reference& reference) {
   if (!region.is_own() && region.manifest().exits > 0)
     open_bytes_.fetch_add(length, std::memory_order_relaxed);
   note_leads(decoder.leads());
-  for (const auto& [piece, object] : decoder.others()) origins_.fill({&region, piece}, object, false);
-  if (!value.is_evaluated() || value.is_immediate()) return value;
-  const bool is_small =
-      reference.piece >= region.manifest().commons && piece::is_small(length, sizes_.piece_bytes);
-  const bool is_notable = is_root || (!region.manifest().is_worn() && !is_small);
-  const Value object = origins_.fill({&region, reference.piece}, value, is_notable);
-  if (is_root && object == value && !region.is_own())
+  const Value object = keep({&region, reference.piece}, value);
+  if (is_root && object == value && value.is_evaluated() && !value.is_immediate() && !region.is_own())
     tables_.heap.write(reference.card.pointer(Card::kRoute), route_of(reference));
   return object;
+}
+
+bool Regions::decode_ahead(Region& region, uint32_t piece) {
+  if (region.bytes_of(piece) == nullptr || is_long(region.bytes_of(piece))) return false;
+  if (!region.object(piece).is_immediate()) return true;
+  Decoder& decoder = *decoders_[heap::this_evaluator()];
+  try {
+    const Value value = decoder.decode({.card = region.card, .piece = piece}, /*is_lasting=*/true);
+    if (!decoder.has_made_references()) keep({&region, piece}, value);
+    return !decoder.has_made_references();
+  } catch (const heap::OutOfMemory&) {
+    throw;
+  } catch (const Error&) {
+    return false;  // Its reader will find the same damage, and repair it.
+  }
+}
+
+Value Regions::keep(Origin origin, Value value) {
+  const Region& region = *origin.region;
+  for (const auto& [piece, object] : decoders_[heap::this_evaluator()]->others())
+    origins_.fill({origin.region, piece}, object, false);
+  if (!value.is_evaluated() || value.is_immediate()) return value;
+  const bool is_small =
+      origin.piece >= region.manifest().commons &&
+      piece::is_small(piece::prefix_at(region.bytes_of(origin.piece)).length, sizes_.piece_bytes);
+  return origins_.fill(origin, value,
+                       origin.piece == piece::kRoot || (!region.manifest().is_worn() && !is_small));
 }
 
 Value Regions::route_of(const Reference& reference) {
@@ -188,8 +212,8 @@ bool Regions::is_long(const char8_t* piece) const {
   return piece::prefix_at(piece).length > kPiecesPerLong * sizes_.piece_bytes;
 }
 
-void Regions::foresee(const Region& region, bool is_input) {
-  const size_t least_pieces = is_input ? 0 : region.may_have_columns ? kPiecesPerOutbox : kPiecesPerLongSeal;
+void Regions::note_result(const Region& region) {
+  const size_t least_pieces = region.may_have_columns ? kPiecesPerOutbox : kPiecesPerLongSeal;
   const int64_t foresight = foresight_[region.label.family];
   if (!policy::kEarlySeals.applies(foresight >= 0)) return;
   if (policy::kEarlySeals.applies(region.label.estimate_bytes >= least_pieces * sizes_.piece_bytes))

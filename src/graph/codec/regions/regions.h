@@ -69,6 +69,8 @@ class Regions final : public Component, public machine::Opener {
 
   // Decodes a reference's piece, if that is here.
   bool open(Value remote) override;
+  // For no reference. Returns false, and keeps nothing, unless all that the piece mentions has been decoded.
+  bool decode_ahead(Region& region, uint32_t piece);
   // Gives a region's name to an evaluated object that can have an origin. Gives nothing if memory is short,
   // or if the last seals of its family were declined.
   Origin declare(Value object, uint32_t family, uint64_t estimate_bytes, uint32_t column = kNoColumn,
@@ -97,8 +99,8 @@ class Regions final : public Component, public machine::Opener {
   heap::Heap& heap();
   CodeTable& code();
 
-  // For one that has just been declared of a spark's input or result. See Note [Outboxes].
-  void foresee(const Region& region, bool is_input);
+  // For one that has just been declared of a spark's result. See Note [Outboxes].
+  void note_result(const Region& region);
   [[nodiscard]] bool has_foreseen() const { return !foreseen_.empty(); }
   // Those that should be sealed now.
   std::vector<Region*> take_foreseen();
@@ -164,6 +166,8 @@ class Regions final : public Component, public machine::Opener {
   Region& add(const Region::Label& label);
   // Gives the reference itself unless its piece is here.
   Value value_of(Value remote);
+  // Takes what the calling evaluator's decoder has just made. Returns the object that the piece then has.
+  Value keep(Origin origin, Value value);
   std::optional<Value> decode(Value remote, const Reference& reference);
 
   Tables& tables_;

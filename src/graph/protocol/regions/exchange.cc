@@ -52,7 +52,8 @@ Time RegionExchange::step(Time now) {
   regions_.empty_outboxes();
   const Time next_look =
       seals_.decline_starved([&](const Region& region) { return server_.is_awaited(region); }, now);
-  server_.answer();
+  // Otherwise stream() will, after the pause.
+  if (!seals_.has_ended()) server_.answer();
   post_.flush();
   return std::min(next_look, buyer_.check_relays(now));
 }

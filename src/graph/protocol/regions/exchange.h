@@ -1,6 +1,6 @@
 // Both sides of the protocol of regions, as the global heap drives them. See protocol.h.
 //
-// Thread safety: it is the loop's, but for seals(). Only step() and Buyer::want() need a
+// Thread safety: it is the loop's, but for seals() and arrivals(). Only step() and Buyer::want() need a
 // pause.
 #pragma once
 
@@ -31,6 +31,7 @@ class RegionExchange final : public Component {
   }
 
   Seals& seals() { return seals_; }
+  Arrivals& arrivals() { return arrivals_; }
   Buyer& buyer() { return buyer_; }
 
   void on_peer_lost(PeerId peer) override;
@@ -42,7 +43,8 @@ class RegionExchange final : public Component {
   Regions& regions_;
   RegionPost post_{tables_.links, tables_.host, regions_.sizes().message_bytes};
   Seals seals_{regions_, tables_.counters};
-  Buyer buyer_{tables_, regions_, post_};
+  Arrivals arrivals_{regions_};
+  Buyer buyer_{tables_, regions_, post_, arrivals_};
   RegionServer server_{tables_, regions_, post_, buyer_, seals_};
 };
 
