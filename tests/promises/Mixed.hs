@@ -49,6 +49,9 @@ main = do
     "slowly" -> putStr (unlines (withStrategy (parBuffer 2 rdeepseq) [work i `pseq` squares i | i <- [1 .. size]]))
     "exit" -> mapM_ putStrLn (parMap rdeepseq squares [1 .. size]) >> exitSuccess >> error "after the exit"
     "squares" -> putStr (unlines (withStrategy (parBuffer 16 rdeepseq) (map squares [1 .. size])))
+    "files" -> do
+      let write i row = putStrLn row >> appendFile (show (i `mod` 2)) (reverse row ++ "\n")
+      sequence_ (zipWith write [1 :: Int ..] (withStrategy (parBuffer 2 rdeepseq) [work i `pseq` squares i | i <- [1 .. size]]))
     "floats" -> mapM_ print (parMap rseq floats [1 .. size])
     "loop" -> print (ring size)
     "error" -> mapM_ print (failing size)

@@ -144,7 +144,7 @@ def right_answer(record):
     for story in record.stories:
         right_digest, right_error = story.first.right_digest, story.first.right_error
         for event in story.succeeded(*READING):
-            if event.output_digest != right_digest:
+            if event.output_digest != (event.right_file_digest or right_digest):
                 yield event, f"a wrong result of {event.output_bytes} bytes, {event.output_start!r}"
         for event in story.shown("saved") if right_error else []:
             yield event, f"{story.first.key} is saved, but must fail"

@@ -50,6 +50,7 @@ class Event:
     words: list = field(default_factory=list)
     task: str = ""
     right_digest: str = ""
+    right_file_digest: str = ""  # If it asked for one of the job's files.
     right_error: str = ""
     right_start_digest: str = ""  # Of as many bytes of the right output as were received.
     right_files: list = field(default_factory=list)  # For `get`: the digests of what was submitted or pushed.

@@ -122,10 +122,12 @@ class Recorder:
         job.id = self.send("submit", job, parse=lambda output: {"job": output.decode().strip()}).job
 
     def run(self, job):
-        job.finished |= self.send("run", job, "--quiet").code in (0, 1)
+        job.finished |= self.send("run", job, "--quiet", "--output-dir", self.folder.name).code in (0, 1)
 
     def result(self, job, *options):
         job.finished |= self.record("result", [*options, name_of(job)], job).code == 0
+        for path, contents in job.task.right_files:
+            self.record("result", [*options, "--file", path, name_of(job)], job, right_file_digest=digest(contents))
 
     def watch(self, job):
         if not job.task.is_sweep:

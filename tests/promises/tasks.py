@@ -2,7 +2,7 @@
 
 import random
 import re
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from catalogue import FOLDER, workloads
@@ -62,6 +62,7 @@ class Task:
     options: tuple = ()
     parts: tuple = ()  # The contents of its attached files, data and pinned modules.
     is_sweep: bool = False
+    right_files: tuple = field(default=(), repr=False)  # Paths and contents.
 
 
 def lines(items):
@@ -98,6 +99,12 @@ def squares(mode, rows, error=""):
     return Task(f"{mode}-{rows}", MIXED, [mode, str(rows)], right_output=text, right_error=error)
 
 
+def files(rows):
+    task = squares("files", rows)
+    mirrored = [row[::-1] + b"\n" for row in task.right_output.splitlines()]
+    return replace(task, right_files=(("0", b"".join(mirrored[1::2])), ("1", b"".join(mirrored[::2]))))
+
+
 TRIVIAL = mirror(2)
 
 
@@ -105,7 +112,7 @@ def mixed_tasks(folder):
     """The store's chunks are 1 MiB, so the tasks of 550 lines and of 200 rows take three each."""
     return [mirror(0), mirror(1), mirror(8), mirror(550), attached(folder, 3), attached(folder, 550),
             squares("squares", 2), squares("squares", 200), squares("slowly", 200), squares("exit", 20),
-            squares("late", 200, "failed after writing"),
+            files(2), files(200), squares("late", 200, "failed after writing"),
             Task("loop", MIXED, ["loop", "24"], right_error="<<loop>>"),
             Task("error", MIXED, ["error", "40"], right_output=lines(range(1, 40)), right_error="item 40 is bad"),
             Task("endless", ENDLESS[0], ENDLESS[2:], right_error="--cpu-limit", options=("--cpu-limit", "0.5"))]
