@@ -38,5 +38,21 @@ INSTANTIATE_TEST_SUITE_P(Meetings, KernelCalls,
                                          "table", "waste", "failure"),
                          [](const auto& one) { return one.param; });
 
+// The last snapshot is recent, but holds none of the work.
+TEST(KernelCall, OneDeathDoesNotRestartTheLongCallsOfAllNodes) {
+  const Shape shape = shape_of("long");
+  store::JobLimits limits;
+  limits.set_snapshot_seconds(0.3);
+  for (size_t step = 1; step < 4; ++step) {
+    Trial trial(shape.program, 4, 10ms, limits);
+    ASSERT_FALSE(trial.run_until_answered(trial.network().now() + 6s));
+    EXPECT_GT(trial.snapshots(), 5);
+    trial.network().crash(trial.address((trial.root().value() + step) % 4));
+    trial.finish();
+    EXPECT_EQ(trial.answer(), shape.answer);
+    EXPECT_EQ(later_runs(trial.stats()), 0);
+  }
+}
+
 }  // namespace
 }  // namespace lazuli::simulation
