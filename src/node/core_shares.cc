@@ -24,7 +24,7 @@ void CoreShares::Turns::add(Duration lost, double own_part) {
   of_other_users += lost - to_own;
 }
 
-void CoreShares::add(Key job, const std::string& user, int priority) {
+void CoreShares::add(Key job, const std::string& user, int priority, uint64_t sweep) {
   // The credit of a new job is counted from what the others have had by now. While they compete, that is
   // known.
   if (!is_contended_) {
@@ -32,7 +32,7 @@ void CoreShares::add(Key job, const std::string& user, int priority) {
     allot();
   }
   has_changed_ = true;
-  shares_.add(job, user, priority);
+  shares_.add(job, user, priority, sweep);
   posts_[job] = {user};
 }
 

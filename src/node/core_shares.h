@@ -37,7 +37,8 @@ class CoreShares {
 
   explicit CoreShares(size_t cores) : shares_(cores), holders_(cores) {}
 
-  void add(Key job, const std::string& user, int priority = 0);
+  // As in sched::FairShare.
+  void add(Key job, const std::string& user, int priority = 0, uint64_t sweep = 0);
   void remove(Key job);
   // Null for none. It must live until it is replaced.
   void set_worker(Key job, WorkerLink* worker);

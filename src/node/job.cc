@@ -63,7 +63,8 @@ Job::Job(const Context& context, RunId run, wire::Spec spec, sched::Roster roste
       tree_(context.transport, run, spec_, std::move(roster), start),
       root_of_(tree_.is_root() ? std::optional(Hash::from_bytes(spec_.job())) : std::nullopt),
       last_tally_(context.clock.read(start)) {
-  context.cores.add(run, spec_.user(), spec_.limits().priority());
+  const Hash id = Hash::from_bytes(spec_.job());
+  context.cores.add(run, spec_.user(), spec_.limits().priority(), store::is_row(id) ? id.prefix() : 0);
 }
 
 Job::~Job() {

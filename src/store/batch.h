@@ -21,7 +21,7 @@
 
 namespace lazuli::store {
 
-inline constexpr Duration kUsualBatch = 500ms;
+inline constexpr Duration kUsualBatch = 1s;
 inline constexpr Duration kLongestBatch = 2 * kUsualBatch;
 inline constexpr size_t kMostFollowers = 255;
 inline constexpr uint64_t kLastAttemptOfFollower = kReplicas;

@@ -5,7 +5,7 @@
 
 namespace lazuli::sched {
 
-void FairShare::add(JobKey job, const std::string& user, int priority) {
+void FairShare::add(JobKey job, const std::string& user, int priority, uint64_t sweep) {
   // A user without jobs is remembered until the others have caught up.
   std::erase_if(users_, [&](const auto& entry) {
     return entry.second.jobs == 0 && entry.second.used <= user_floor_ - kCredit;
@@ -13,8 +13,11 @@ void FairShare::add(JobKey job, const std::string& user, int priority) {
   User& account = users_.try_emplace(user, User{user_floor_ - kCredit}).first->second;
   if (account.jobs++ == 0) account.arrived = charged_;
   account.weight = weight_of(user);
-  jobs_[job] = {
-      .user = &account, .used = account.job_floor - kCredit, .added = charged_, .priority = priority};
+  jobs_[job] = {.user = &account,
+                .used = account.job_floor - kCredit,
+                .added = charged_,
+                .priority = priority,
+                .sweep = sweep};
 }
 
 double FairShare::weight_of(const std::string& user) const {
@@ -61,7 +64,7 @@ std::optional<FairShare::JobKey> FairShare::choose(std::span<const JobKey> ready
     const Job& job = found->second;
     if (job.priority < job.user->top_priority) continue;
     const Duration own_lead = job.used - job.user->least_used;
-    if (key == current && own_lead < kLead) incumbent = &job;
+    if (key == current && is_within_lead(job, ready)) incumbent = &job;
     if (own_lead > Duration{} || (choice && standing(job) >= standing(*neediest))) continue;
     choice = key;
     neediest = &job;
@@ -69,7 +72,10 @@ std::optional<FairShare::JobKey> FairShare::choose(std::span<const JobKey> ready
   if (neediest == nullptr) return std::nullopt;
   user_floor_ = std::max(user_floor_, standing(*neediest));
   neediest->user->job_floor = std::max(neediest->user->job_floor, neediest->used);
-  return incumbent != nullptr && lead(*incumbent, *neediest) < kLead ? current : choice;
+  return incumbent != nullptr &&
+                 (incumbent->user == neediest->user || standing(*incumbent) - standing(*neediest) < kLead)
+             ? current
+             : choice;
 }
 
 void FairShare::note_ready(Job& job) {
@@ -87,8 +93,16 @@ Duration FairShare::standing(const Job& job) const {
   return job.user->used - (job.breadth ? loan_ : loan_ / kLoanParts);
 }
 
-Duration FairShare::lead(const Job& job, const Job& other) const {
-  return job.user == other.user ? job.used - other.used : standing(job) - standing(other);
+bool FairShare::is_within_lead(const Job& job, std::span<const JobKey> ready) const {
+  const Duration lead = job.used - job.user->least_used;
+  if (lead < kLead || job.sweep == 0 || lead >= kLeadOfRow) return lead < kLead;
+  return std::ranges::none_of(ready, [&](JobKey key) {
+    const auto found = jobs_.find(key);
+    if (found == jobs_.end()) return false;
+    const Job& other = found->second;
+    return other.user == job.user && other.priority == job.priority && other.sweep != job.sweep &&
+           job.used - other.used >= kLead;
+  });
 }
 
 void FairShare::charge(JobKey key, Duration time) {

@@ -37,10 +37,14 @@ class FairShare {
   static constexpr Duration kYouth = 1s;
   // A job keeps the node until it is this far ahead of another, so that its nursery stays in the cache.
   static constexpr Duration kLead = 8ms;
+  // The same, against another row of its sweep. Nobody waits for one row, and each turn leaves a core idle
+  // for a moment.
+  static constexpr Duration kLeadOfRow = 1s;
 
   explicit FairShare(size_t evaluators = 1) : loan_(kLoan / evaluators) {}
 
-  void add(JobKey job, const std::string& user, int priority = 0);
+  // `sweep` is the same for the rows of one, and 0 for other jobs.
+  void add(JobKey job, const std::string& user, int priority = 0, uint64_t sweep = 0);
   void remove(JobKey job);
   // Other users have 1.
   void set_weights(std::map<std::string, double> weights);
@@ -73,13 +77,15 @@ class FairShare {
     Duration had{};  // It is new while this is less than the credit.
     Duration counted = Duration::min();
     int priority = 0;
+    uint64_t sweep = 0;
   };
 
   [[nodiscard]] double weight_of(const std::string& user) const;
   void note_ready(Job& job);
   // What its user has had, less any loan.
   [[nodiscard]] Duration standing(const Job& job) const;
-  [[nodiscard]] Duration lead(const Job& job, const Job& other) const;
+  // Whether none of its user's other jobs is owed a turn.
+  [[nodiscard]] bool is_within_lead(const Job& job, std::span<const JobKey> ready) const;
 
   const Duration loan_;
   std::map<std::string, User> users_;

@@ -80,6 +80,15 @@ TEST(FairShare, UsersGetTimeByTheirWeights) {
   EXPECT_NEAR(run(shares, {1, 2, 3}, 9000)[1], 3000, 50);
 }
 
+TEST(FairShare, RowsOfOneSweepTakeLongTurnsButAnotherJobRunsAtOnce) {
+  FairShare shares;
+  for (const Key row : {1, 2}) shares.add(row, "ada", 0, /*sweep=*/7);
+  EXPECT_EQ(run(shares, {1, 2}, 500)[1], 500);
+  EXPECT_NEAR(run(shares, {1, 2}, 20'000)[2], 10'000, 1000);
+  shares.add(3, "ada");
+  EXPECT_GE(run(shares, {1, 2, 3}, 200)[3], 80);
+}
+
 TEST(FairShare, IdleTimeCannotBeSavedUp) {
   FairShare shares;
   shares.add(1, "busy");
