@@ -33,6 +33,7 @@ moved with the machine's load, from 1.14 to 1.28 for the first formula. Compare 
 
 - Huge pages are in use from a call's second step on, so a tiny call never pays for one. A later run with them gave 1.10 on the last formula, so their gain is not certain.
 - I guessed that looking only on a loop's back edge would help, since most of Kissat's loops are short, and likewise not looking on entry to a function. Neither gained anything (88adea5b).
+- A look that tests the word against a register, so that the processor can fuse it with its branch, gained under 0.5%.
 - The rest is WebAssembly's own. In the hot loop each address is a 32-bit sum, and then a load from the base, which also takes a register.
 - CaDiCaL 3.1.1 took 6.9 s against 8.2 s, but its search differs: 219,000 conflicts against 229,000.
 
@@ -75,3 +76,9 @@ what it has grown to, and a node that is over its limit drops the youngest calls
 | 4 GiB, and no `setjmp` or `catch` | The manual says so |
 | C's stack overflows in silence | The manual links it first. Otherwise, if the module still has its names, a stack pointer under the end of the data traps. Variables that start as zero lie above that, and are not protected |
 | Replicas parse modules | Only the confined compiler does. The translator checks types again, and runs LLVM's verifier |
+
+## Cube and conquer
+
+`bench/kernels.py` gives the same cubes to a pool of native processes. With the example's solver, two nodes of two threads took 19.8 s against 19.5 s. With Kissat they took
+7.2 and 6.7 s against 7.4 and 6.7 s, but other programs took a third of those cores from the native pool. On 8x4, with the machine's load at 50 and more, Kissat reached
+only 57 to 61%: the nodes had half of the core time that they wanted, and each pause waited for threads that had no core. That figure needs an idle machine.
