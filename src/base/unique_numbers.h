@@ -18,13 +18,15 @@ class UniqueNumbers {
 
   // Never 0.
   uint64_t next() {
-    constexpr int kCountBits = kBits - kRangeBits;
     const uint64_t count = ++count_;
     LAZULI_CHECK_JOB(range_ >> kRangeBits == 0 && count >> kCountBits == 0);
     return range_ << kCountBits | count;
   }
+  [[nodiscard]] bool has_made(uint64_t number) const { return number >> kCountBits == range_; }
 
  private:
+  static constexpr int kCountBits = kBits - kRangeBits;
+
   const uint64_t range_;
   std::atomic<uint64_t> count_ = 0;
 };

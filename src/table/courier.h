@@ -15,8 +15,12 @@ namespace lazuli::table {
 inline constexpr Value kPlaced = Value::nullary(1);
 inline constexpr Value kNotYet = Value::nullary(2);
 
-// What a round is to its exchange. A guess is sources that nothing has demanded yet.
-enum class Role : uint8_t { kSources, kTargets, kGuess };
+// What a round is to its exchange. A guess is sources that nothing has demanded yet. The last is sources that
+// have posted before.
+enum class Role : uint8_t { kSources, kTargets, kGuess, kAgain };
+
+// What a shard should do before its work. See Note [Posting again].
+enum class Fate : uint8_t { kHere, kPostAgain, kElsewhere };
 
 class Courier {
  public:
@@ -30,6 +34,11 @@ class Courier {
   virtual Value post(const Piece& whole, bool is_last) = 0;
   // Every block has been posted. The wait is for those on their way.
   virtual Value await(const Claim& claim) = 0;
+  // For a source, or for a target that has awaited its mail. With kAgain, it is for the maker between the
+  // rounds.
+  virtual Fate fate(const Claim& claim, Role role) = 0;
+  // After kElsewhere. Lends the thunk to the zone's owner, or gives kNotYet if that is this node.
+  virtual Value reroute(Value thunk, const Claim& claim, Role role) = 0;
   // See Note [Spares].
   virtual bool wants_spare(uint64_t exchange, Zone zone) = 0;
   virtual Value keep(uint64_t exchange, Zone zone, std::span<const Run> runs) = 0;

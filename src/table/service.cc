@@ -83,6 +83,14 @@ uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
       return box(heap_, Value{a}.pointer(0));
     case Primitive::ShardsPlace:
       return box(heap_, place(Value{a}, b & ~kRoleMask, static_cast<Role>(b & kRoleMask)));
+    case Primitive::ShardFate:
+      return static_cast<uint64_t>(fate(words_of(Value{a})));
+    case Primitive::ShardReroute: {
+      const std::span<const Word> label = words_of(Value{b});
+      return box(heap_, courier_ != nullptr
+                            ? courier_->reroute(Value{a}, claim_of(label), static_cast<Role>(label[3]))
+                            : kNotYet);
+    }
     case Primitive::ExchangeOpen:
       return exchanges_.next() * (kRoleMask + 1);
     case Primitive::ExchangeClose:
@@ -148,6 +156,17 @@ Value Service::place(Value thunks, uint64_t exchange, Role role) {
       mailbox_.last_exchange_bytes() > std::min(kMostGuessedBytes, heap_.limit_bytes() / kLimitPerGuessed))
     return kNotYet;
   return courier_ == nullptr ? Value{} : courier_->place(thunks, exchange, role);
+}
+
+// The label is a claim and a role. A snapshot has no mail, so an exchange of an earlier run must post again.
+Fate Service::fate(std::span<const Word> label) {
+  if (courier_ == nullptr) return Fate::kHere;
+  const auto role = static_cast<Role>(label[3]);
+  const Fate fate = role == Role::kAgain && !exchanges_.has_made(label[0] / (kRoleMask + 1))
+                        ? Fate::kPostAgain
+                        : courier_->fate(claim_of(label), role);
+  if (fate != Fate::kHere) ++misses_;
+  return fate;
 }
 
 // The label is the exchange, the source's zone, the block's number, its layout, and whether it is the last.

@@ -46,11 +46,12 @@ class Service {
   // What those two hold, outside the heap.
   [[nodiscard]] size_t bytes() const { return mailbox_.bytes() + spares_.bytes(); }
   [[nodiscard]] Level last_level();
-  // How many targets have had to take their pieces from the sources' thunks.
+  // How often a shard has found its mail missing, or its owner lost.
   [[nodiscard]] uint64_t misses() const { return misses_; }
 
  private:
   Value place(Value thunks, uint64_t exchange, Role role);
+  Fate fate(std::span<const Word> label);
   Value post(Value entries, Value label);
   void note_level(uint64_t number, uint64_t states);
   Value keep(Value blocks, Value label);

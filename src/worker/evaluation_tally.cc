@@ -73,6 +73,8 @@ void Evaluation::count(wire::Tally& tally) {
   }
   more("table_rounds", courier_.counters().rounds);
   more("table_shards_lent", courier_.counters().shards_lent);
+  more("table_shards_sent_on", courier_.counters().shards_sent_on);
+  more("table_rounds_repeated", courier_.counters().rounds_repeated);
   more("table_bytes_sent", courier_.bytes_sent());
   more("table_spares_recalled", courier_.spares_recalled());
   more("table_spares_lost", courier_.spares_lost());

@@ -83,11 +83,11 @@ exchange :: (Block -> Block) -> Layout -> ([Span] -> Writer Outflow) -> Table k 
 {-# NOINLINE exchange #-}
 exchange merge layout write table = keeping table $ withTicket sourceDepth $ \ticket ->
   let source zone part = postPairs (Thin merge) layout ticket zone (write part)
-      sent = overSpans ticket sourceDepth table (Sent 0 Empty) source
-      !inbox = inboxOf ticket sent
+      sent = sourcesOver ticket sourceDepth table source
+      !inbox = inboxOf ticket sourceDepth table source sent
       !depth = max sourceDepth (depthFor (sum [count outbox | Sent _ outbox <- sent] `quot` 4))
       !lease = leaseFor ticket inbox
-      target zone = Box (stow (receive (Combine merge) ticket inbox zone id))
+      target zone = Box (atOwner inbox zone (\own -> stow (receive (Combine merge) ticket inbox own id)))
    in lease `pseq` assemble depth lease (overZones (forTargets ticket) depth target)
   where
     sourceDepth = workDepth table

@@ -79,7 +79,7 @@ sourcesOf :: Layout -> Expander -> Int -> Table s () -> Maybe Sources -> Sources
 sourcesOf _ _ wanted _ (Just guess@(Sources _ depth _)) | wanted <= depth + 1 = guess
 sourcesOf layout expand depth level guess =
   let !ticket = abandon guess (openTicket depth (level, expand))
-   in Sources ticket depth (overSpans ticket depth level (Sent 0 Empty) (source layout expand ticket))
+   in Sources ticket depth (sourcesOver ticket depth level (source layout expand ticket))
 
 step :: Layout -> Expander -> Seen s -> Table s () -> Maybe Sources -> (Seen s, Table s (), Maybe Sources)
 step layout expand earlier@(Seen old total past _) level guess = keeping earlier $ keeping level $ closing ticket $
@@ -91,18 +91,19 @@ step layout expand earlier@(Seen old total past _) level guess = keeping earlier
             let !few = unite KeepOne rootZone [open rootZone (View rootZone outbox) | Sent _ outbox <- sent]
              in \zone -> case unite KeepAll zone [open zone (View rootZone few)] of
                   Empty | Just same <- unchanged zone -> Box same
-                  own -> absorbing zone (\novel -> novel own)
-        | otherwise = \zone -> absorbing zone (receive KeepOne ticket inbox zone)
+                  own -> absorbing (flip id) zone (\_ novel -> novel own)
+        | otherwise = \zone -> absorbing (atOwner inbox) zone (receive KeepOne ticket inbox)
       boxOf shards zone = indexItem shards (shiftRight zone (depth - old) - zoneOf old 0)
       unchanged zone = case past of
         Runs shards _ | depth == old, Box box <- boxOf shards zone -> Just (Absorbed Empty box)
         Runs _ _ -> Nothing
-        Previous _ -> let !none = far [] in Just (Absorbed Empty none)
-      absorbing zone arrive = case past of
-        Runs shards _ -> case boxOf shards zone of Box box -> Box (absorb old box zone arrive)
+        Previous _ -> let !nothing = far [] in Just (Absorbed Empty nothing)
+      {-# INLINE absorbing #-}
+      absorbing run zone arrive = case past of
+        Runs shards _ -> case boxOf shards zone of Box box -> Box (run zone (absorb old box arrive))
         Previous previous ->
-          let !a = viewOf zone level; !b = viewOf zone previous in Box (absorbBeside a b zone arrive)
-      !inbox = inboxOf ticket sent
+          let !a = viewOf zone level; !b = viewOf zone previous in Box (run zone (absorbBeside a b arrive))
+      !inbox = inboxOf ticket sourceDepth level (source layout expand ticket) sent
       !held = case (past, leaseFor ticket inbox) of
         (Runs _ leases, lease) -> lease <> leases
         (Previous previous, NoLease) -> leasesOf level <> leasesOf previous
@@ -146,20 +147,20 @@ outboxOf layout expand part = case expand part add (Piled emptyPile) of Piled pi
     add _ (Piled below) draft = Piled (pileDraft KeepOne rootZone layout below draft)
 
 -- | Gives a zone's new states, from a function that leaves the new ones of its successors.
-type Arrival = (Trie -> Trie) -> Trie
+type Arrival = Zone -> (Trie -> Trie) -> Trie
 
 -- | It opens the two levels only if it has to subtract them, so a spare needs neither.
-absorbBeside :: View -> View -> Zone -> Arrival -> Absorbed
+absorbBeside :: View -> View -> Arrival -> Zone -> Absorbed
 {-# NOINLINE absorbBeside #-}
-absorbBeside level previous zone arrive = Absorbed (stow fresh) none
+absorbBeside level previous arrive zone = Absorbed (stow fresh) none
   where
-    !fresh = arrive (\found -> without zone found [open zone previous, open zone level])
+    !fresh = arrive zone (\found -> without zone found [open zone previous, open zone level])
     !none = far []
 
 -- | What has been seen is that of the zone's ancestor at some depth.
-absorb :: Int -> Far [Trie] -> Zone -> Arrival -> Absorbed
+absorb :: Int -> Far [Trie] -> Arrival -> Zone -> Absorbed
 {-# NOINLINE absorb #-}
-absorb old box zone arrive = case arrive (\found -> without zone found before) of
+absorb old box arrive zone = case arrive zone (\found -> without zone found before) of
   Empty | ancestor == zone -> Absorbed Empty box
   fresh ->
     let !after = age (count fresh + sum (map count before)) (fresh : before)

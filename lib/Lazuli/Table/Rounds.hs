@@ -6,12 +6,13 @@
 -- a table is small: it is cut into equal parts, which are ordinary sparks. Depths and parts depend on the data alone.
 --
 -- An exchange is two rounds. Its sources post their entries. Once the caller has seen them all end, its targets take
--- what was posted to them, or else get the same entries from the sources' outboxes.
+-- what was posted to them. One that lacks some has the sources post again, or else gets the same entries from their
+-- outboxes. See Note [Posting again].
 module Lazuli.Table.Rounds
   ( Table (..), Ticket, Round, Writer, Outflow, Sent (..), Inbox, Leases (..)
   , depthFor, workDepth, assemble, viewOf, keeping, beginRound, guessAfter, endRound, overZones, overSpans
   , openTicket, closing, withTicket, noTicket, forTargets
-  , postDraft, postPairs, outboxAt, unposted, inboxOf, receive, leaseFor, leasesOf
+  , postDraft, postPairs, outboxAt, unposted, sourcesOver, inboxOf, atOwner, receive, leaseFor, leasesOf
   ) where
 
 import Control.Parallel (par, pseq)
@@ -23,6 +24,8 @@ import Lazuli.Table.Trie
 
 -- A Box holds what the task must enter before it goes on. See src/table/courier.h.
 foreign import prim "ShardsPlace" shardsPlace :: Items a -> Int -> Box Placement
+foreign import prim "ShardFate" shardFate :: Bytes -> Int
+foreign import prim "ShardReroute" shardReroute :: a -> Bytes -> Box Placement
 foreign import prim "ExchangeOpen" exchangeOpen :: a -> Int
 foreign import prim "ExchangeClose" exchangeClose :: Int -> a -> Int
 foreign import prim "SpareLease" spareLease :: Int -> Far ()
@@ -34,6 +37,17 @@ foreign import prim "MailCollect" mailCollect :: Bytes -> (Int, Block)
 foreign import prim "MailMisses" mailMisses :: a -> Int
 
 data Placement = AsSparks | Placed | NotYet
+
+-- | table::Fate.
+data Fate = Here | PostAgain | Elsewhere
+  deriving (Enum)
+
+-- | table::Role.
+asSources, asTargets, asGuess, asAgain :: Int
+asSources = 0
+asTargets = 1
+asGuess = 2
+asAgain = 3
 
 -- | The depth at which its shards lie with their owners, its entries, and the leases of the exchanges behind it.
 data Table k v = Table !Int !Trie !Leases
@@ -107,7 +121,7 @@ guessAfter (Round _ inputs _ before) ticket@(Ticket exchange) depth task = Round
     !items = itemsOf thunks
     placement = case before of
       Just NotYet -> Nothing
-      _ -> case place (Ticket (exchange + 2)) items thunks of
+      _ -> case place (Ticket (exchange + asGuess)) items thunks of
         NotYet -> Nothing
         other -> Just other
 
@@ -178,7 +192,7 @@ noTicket = Ticket 0
 
 -- | For its second round.
 forTargets :: Ticket -> Ticket
-forTargets (Ticket exchange) = Ticket (exchange + 1)
+forTargets (Ticket exchange) = Ticket (exchange + asTargets)
 
 -- | For an exchange whose sources have this depth. The second argument only keeps two calls from being shared.
 openTicket :: Int -> a -> Ticket
@@ -274,30 +288,92 @@ cutTo depth = go rootZone
       | depthOf zone == min 6 depth = stow (unite KeepAll zone [part])
       | otherwise = branch (go (2 * zone) (lower zone part)) (go (2 * zone + 1) (upper zone part))
 
--- | All that a target needs to know: the exchange, how many blocks were posted, and the outboxes.
-data Inbox = Inbox !Int !Int !(Far [Trie])
+-- | The first round of an exchange.
+sourcesOver :: Ticket -> Int -> Table k v -> (Zone -> [Span] -> Sent) -> [Sent]
+{-# NOINLINE sourcesOver #-}
+sourcesOver ticket 0 table source = overSpans ticket 0 table (Sent 0 Empty) source
+sourcesOver ticket@(Ticket number) depth table source = keeping table $ overZones ticket depth $ \zone ->
+  case viewOf zone table of
+    View _ Empty -> Box (Sent 0 Empty)
+    view -> Box (go mostTries zone view)
+  where
+    -- It asks before it opens its input, which would bring that here.
+    go :: Int -> Zone -> View -> Sent
+    go tries !zone view = case toEnum (shardFate asked) of
+      Elsewhere | tries > 0 -> sentOn asked (go (tries - 1) zone view) (go 0 zone view)
+      _ -> source zone $! spans zone (open zone view)
+      where
+        !asked = label (4 * (number `quot` 4)) zone 0 asSources tries
 
-inboxOf :: Ticket -> [Sent] -> Inbox
+-- | Each try costs a loan or a round, and could fail as the last did.
+mostTries :: Int
+mostTries = 4
+
+-- | The first thunk, which a shard's owner evaluates. If that is this node, the second.
+sentOn :: Bytes -> a -> a -> a
+{-# NOINLINE sentOn #-}
+sentOn asked there here = case shardReroute there asked of
+  Box Placed -> there
+  _ -> here
+
+-- | All that a target needs to know: the exchange, how many blocks were posted, the outboxes, and the rounds in which
+-- the sources post again.
+data Inbox = Inbox !Int !Int !(Far [Trie]) !(Far Reposts)
+
+-- | To evaluate it is to have the sources post again. The box keeps the next from being evaluated ahead.
+data Reposts = Reposted !(Far Reposts)
+
+-- | The arguments are those of 'sourcesOver', and its result.
+inboxOf :: Ticket -> Int -> Table k v -> (Zone -> [Span] -> Sent) -> [Sent] -> Inbox
 {-# NOINLINE inboxOf #-}
-inboxOf (Ticket exchange) = go 0 []
+inboxOf (Ticket exchange) depth (Table _ trie _) source = go 0 []
   where
     go !posted !outboxes (Sent blocksPosted outbox : rest) =
       go (posted + blocksPosted) (if count outbox > 0 then outbox : outboxes else outboxes) rest
-    go posted outboxes [] = let !ordered = reverse outboxes in Inbox exchange posted (far ordered)
+    go posted outboxes []
+      | posted > 0, PostAgain <- toEnum (shardFate (label exchange rootZone posted asAgain 0)), Reposted later <- reposts 0 =
+          Inbox exchange posted kept later
+      | otherwise = Inbox exchange posted kept (far (reposts 1))
+      where
+        !kept = let !ordered = reverse outboxes in far ordered
+    reposts = repostsOf exchange depth trie source
+
+-- | It is given no leases, which recipes would keep for ever. The last argument only keeps the rounds from being shared.
+repostsOf :: Int -> Int -> Trie -> (Zone -> [Span] -> Sent) -> Int -> Reposts
+{-# NOINLINE repostsOf #-}
+repostsOf exchange depth trie source !number =
+  sourcesOver (Ticket (exchange + asAgain)) depth (Table number trie NoLease) source
+    `pseq` Reposted (far (repostsOf exchange depth trie source (number + 1)))
+
+-- | Does a target's work on the node that has its mail or gets its spare, once all that can come has come.
+atOwner :: Inbox -> Zone -> (Zone -> a) -> a
+{-# NOINLINE atOwner #-}
+atOwner (Inbox exchange posted _ reposts) zone work
+  | posted == 0 = work zone
+  | otherwise = go mostTries reposts
+  where
+    go tries left = case mailAwait asked of
+      Box arrival -> arrival `pseq` case toEnum (shardFate asked) of
+        PostAgain | tries > 0, Reposted later <- near left -> go (tries - 1) later
+        Elsewhere | tries > 0 -> sentOn asked (go (tries - 1) left) (go 0 left)
+        _ -> work zone
+      where
+        !asked = label exchange zone posted asTargets tries
 
 -- | What a function makes of the entries for a zone, which is then spared. Those of one key are taken in the order of
--- their sources, and combined only at the end.
+-- their sources, and combined only at the end. It is to be called under 'atOwner'.
 receive :: Tidy -> Ticket -> Inbox -> Zone -> (Trie -> Trie) -> Trie
 {-# NOINLINE receive #-}
-receive tidy ticket (Inbox exchange posted outboxes) zone finish
+receive tidy ticket inbox@(Inbox exchange posted outboxes _) zone finish
   | exchange == 0 = finish (pull tidy outboxes zone)
   | posted == 0 = Empty
-  | Just trie <- mail = spared ticket zone (finish trie)
+  | Just trie <- mail zone = spared ticket zone (finish trie)
   | Just trie <- spare = spared ticket zone trie
-  | otherwise = spared ticket zone (finish (pull tidy outboxes zone))
+  | otherwise = spared ticket zone (finish (open zone (View zone (atOwner inbox zone anyhow))))
   where
-    mail = case mailAwait (label exchange zone posted 0 0) of
-      Box arrival -> arrival `pseq` collect tidy False exchange posted zone
+    mail = collect tidy False exchange posted
+    -- The mail may have gone since it was awaited, as it does when a snapshot is loaded.
+    anyhow own = stow (fromMaybe (pull tidy outboxes own) (mail own))
     spare =
       let !reply = exchangeOpen zone
           found = case spareRecall (label reply zone 1 exchange 0) of

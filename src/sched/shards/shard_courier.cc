@@ -60,15 +60,20 @@ void ShardCourier::tell_loop() {
   links_.wake_loop();
 }
 
+// A shard is needed no sooner than its maker.
+Rank ShardCourier::rank_of_caller() {
+  const TaskRecord* task = scheduler_.tasks().held();
+  return task == nullptr || Tasks::urgency(*task) == Urgency::kDemanded ? Rank::awaited() : task->turn_rank();
+}
+
 // A task that waits here looks stalled, and its node starts another spark. So one that need not ask does not.
 Value ShardCourier::place(Value thunks, uint64_t exchange, table::Role role) {
   if (!may_spread()) return {};
   const bool are_targets = role == table::Role::kTargets;
-  const bool has_plan = are_targets && find_plan(exchange);
+  const bool has_plan = role == table::Role::kAgain || (are_targets && find_plan(exchange));
   const TaskRecord* task = scheduler_.tasks().held();
   const bool is_demanded = task != nullptr && Tasks::urgency(*task) == Urgency::kDemanded;
-  // A shard is needed no sooner than its maker.
-  const Rank rank = is_demanded || task == nullptr ? Rank::awaited() : task->turn_rank();
+  const Rank rank = rank_of_caller();
   const Time now = clock_.read({});
   Duration age{};  // Targets whose sources have stayed stay too, if they may.
   if (task != nullptr && (!are_targets || exchange == 0))
@@ -110,9 +115,12 @@ Value ShardCourier::post(const table::Piece& whole, bool is_last) {
 
 void ShardCourier::distribute(const ShardPlan& plan, const table::Piece& whole) {
   table::Entries rest = whole.entries;
-  for (const auto& [stretch, owner] : plan.shares()) {
-    const table::Piece piece{whole.origin, stretch, rest.take_up_to(stretch.last), whole.is_of_set};
-    owner == self_ ? machine_.tables().mailbox().add(piece) : letters_.add(owner, piece);
+  const bool is_for_all = plan.share_of({whole.origin.source}).is_new;
+  for (const ShardPlan::Share& share : plan.shares()) {
+    const table::Piece piece{whole.origin, share.stretch, rest.take_up_to(share.stretch.last),
+                             whole.is_of_set};
+    if (!is_for_all && !share.is_new) continue;
+    share.owner == self_ ? machine_.tables().mailbox().add(piece) : letters_.add(share.owner, piece);
   }
 }
 
@@ -131,13 +139,14 @@ Value ShardCourier::await(const table::Claim& claim) {
   const std::optional<size_t> arrived = mailbox.count(claim);
   if (!arrived || *arrived >= claim.blocks) return {};
   const std::shared_ptr<const OpenExchange> exchange = find(claim.exchange);
-  if (!exchange || exchange->plan->share_of(claim.zone).second != self_) return {};
-  return wait_for(claim, std::max(kLeastPatience, (clock_.read({}) - exchange->opened_at) / 2));
+  if (!exchange || exchange->plan->share_of(claim.zone).owner != self_) return {};
+  const Duration took = exchange->lost.empty() ? clock_.read({}) - exchange->opened_at : Duration{};
+  return wait_for(claim, std::max(kLeastPatience, took / 2));
 }
 
 bool ShardCourier::wants_spare(uint64_t exchange, table::Zone zone) {
   const std::shared_ptr<const ShardPlan> plan = find_plan(exchange);
-  return policy::kSpares && plan && plan->partner_of(zone);
+  return policy::kSpares && plan && plan->share_of(zone).partner;
 }
 
 // The target's answer lets the round before go. If it overtook the spare, one death could lose both.
@@ -180,7 +189,14 @@ std::shared_ptr<const ShardPlan> ShardCourier::find_plan(uint64_t exchange) {
 void ShardCourier::start(std::span<const Value> thunks, table::Role role, const Rank& rank, uint64_t exchange,
                          std::shared_ptr<const ShardPlan> plan, Time now) {
   const bool are_sources = plan && role != table::Role::kTargets;
-  if (plan) exchanges_[exchange] = std::make_shared<OpenExchange>(exchange, std::move(plan), role, rank, now);
+  if (const std::shared_ptr<const ShardPlan> known = find_plan(exchange);
+      plan && (!known || known->edition() < plan->edition())) {
+    exchanges_[exchange] = std::make_shared<OpenExchange>(exchange, plan, role, rank, now);
+    spares_.renew_lease(exchange, plan);
+    // Sources may have run here before the round was worth spreading, or since a snapshot was loaded.
+    machine_.tables().mailbox().release(exchange,
+                                        [&](const table::Piece& whole) { distribute(*plan, whole); });
+  }
   if (are_sources) {
     tasks_.start_sources(thunks, *exchanges_.at(exchange));
   } else {
@@ -202,6 +218,15 @@ void ShardCourier::on_peer_lost(const net::Peer& peer, Time now) {
   owners_.on_peer_lost(peer, now);
   letters_.on_peer_lost(peer);
   spares_.on_peer_lost(peer);
+  for (const auto& [number, exchange] : exchanges_)
+    if (exchange->plan->index_of(peer) < exchange->plan->nodes().size()) exchange->lost.insert(peer);
+  // What that node had yet to send will not come.
+  for (Wait& wait : waits_) {
+    const std::shared_ptr<const OpenExchange> exchange = wait.claim ? find(wait.claim->exchange) : nullptr;
+    if (!exchange || exchange->lost.empty()) continue;
+    wait.patience = kLeastPatience;
+    wait.deadline = std::min(wait.deadline, now + kLeastPatience);
+  }
   if (next_step_ != kNever || !waits_.empty()) has_news_ = true;
 }
 
@@ -240,7 +265,7 @@ void ShardCourier::on_message(const net::Peer& from, std::string_view bytes, Tim
       const heap::Heap::Access access(machine_.heap());
       const uint64_t exchange = in.word();
       machine_.tables().close(exchange);
-      return end(exchange);
+      return end(exchange, /*tells_others=*/false);
     }
     default:
       spares_.on_message(from, kind, in);
@@ -260,7 +285,7 @@ Time ShardCourier::send_letters(Time now) {
 void ShardCourier::step(Time now) {
   has_news_ = false;
   next_step_ = kNever;
-  for (const uint64_t exchange : std::exchange(closed_, {})) end(exchange);
+  for (const uint64_t exchange : std::exchange(closed_, {})) end(exchange, /*tells_others=*/true);
   if (!rounds_.empty()) {
     wants_roster_ = !owners_.has_roster();
     if (const Time until = owners_.call(now); until > now) {
@@ -271,46 +296,64 @@ void ShardCourier::step(Time now) {
       for (const Round& round : std::exchange(rounds_, {})) begin(round, now);
     }
   }
+  for (const Stray& stray : std::exchange(strays_, {})) send_on(stray);
   for (const auto& exchange : std::exchange(drained_, {})) tasks_.on_sources_ended(exchange, now);
   tasks_.answer_offers(now);
   spares_.step(owners_);
   end_waits(now);
 }
 
-// An exchange's targets go where their pieces have gone.
-std::vector<net::Peer> ShardCourier::owners_of(const Round& round, const ShardPlan* plan) const {
+// Targets need one only if their sources have all run here. A block can be cut only between the shards of its
+// source's depth.
+std::shared_ptr<const ShardPlan> ShardCourier::new_plan(const Round& round, const OpenExchange* earlier) {
   const size_t shards = round.thunks.get().header().pointer_count();
-  std::vector<net::Peer> owners = owners_.assign(shards);
-  for (size_t shard = 0; plan != nullptr && shard < shards; ++shard) {
-    const net::Peer& owner = plan->share_of(table::Zone::of_shard(std::countr_zero(shards), shard)).second;
-    if (owners_.is_able(owner)) owners[shard] = owner;
+  if (round.exchange == 0) return nullptr;
+  if (round.role == table::Role::kTargets) {
+    const std::optional<int> depth = machine_.tables().mailbox().held_depth(round.exchange);
+    if (earlier != nullptr || !depth) return nullptr;
+    return std::make_shared<const ShardPlan>(self_, owners_.assign(size_t{1} << *depth));
+  }
+  if (earlier == nullptr) return std::make_shared<const ShardPlan>(self_, owners_.assign(shards));
+  const auto is_lost = [&](const net::Peer& node) { return earlier->lost.contains(node); };
+  return std::make_shared<const ShardPlan>(*earlier->plan, owners_.assign(shards), is_lost);
+}
+
+// Targets go where their pieces have gone. If that node is lost, they start here, and find their own way.
+std::vector<net::Peer> ShardCourier::owners_of(const Round& round, const ShardPlan* plan) {
+  const size_t shards = round.thunks.get().header().pointer_count();
+  if (plan == nullptr) return owners_.assign(shards);
+  std::vector<net::Peer> owners;
+  for (size_t shard = 0; shard < shards; ++shard) {
+    const net::Peer& owner = plan->share_of(table::Zone::of_shard(std::countr_zero(shards), shard)).owner;
+    owners.push_back(owners_.is_able(owner) ? owner : self_);
   }
   return owners;
 }
 
-// For targets whose sources have all run here. A block can be cut only between the shards of its source's
-// depth.
-std::shared_ptr<const ShardPlan> ShardCourier::plan_for_held_mail(const Round& round) {
-  const std::optional<int> depth = machine_.tables().mailbox().held_depth(round.exchange);
-  if (!depth || round.role != table::Role::kTargets) return nullptr;
-  return std::make_shared<const ShardPlan>(self_, owners_.assign(size_t{1} << *depth));
+ByteWriter ShardCourier::begin_assign(table::Role role, const Rank& rank, uint64_t exchange,
+                                      const ShardPlan* plan) {
+  ByteWriter head = begin_message(ShardMessage::kAssign);
+  head.byte(static_cast<uint8_t>(role));
+  write_rank(head, rank);
+  head.word(plan != nullptr ? exchange : 0);
+  if (plan != nullptr) plan->write(head);
+  return head;
 }
 
 void ShardCourier::begin(const Round& round, Time now) {
   const std::span<const Value> all = round.thunks.get().pointers();
-  const std::shared_ptr<const ShardPlan> earlier = find_plan(round.exchange);
-  if (!earlier && !policy::spreads({all.size(), round.spark_age, waiting_work_, round.is_demanded}))
+  const std::shared_ptr<const OpenExchange> earlier = find(round.exchange);
+  if (!earlier && round.role != table::Role::kAgain &&
+      !policy::spreads({all.size(), round.spark_age, waiting_work_, round.is_demanded}))
     return machine_.resolve(round.wait.get(), table::kNotYet);
-  const std::shared_ptr<const ShardPlan> late = earlier ? nullptr : plan_for_held_mail(round);
-  const std::vector<net::Peer> owners = owners_of(round, late ? late.get() : earlier.get());
-  const auto plan = round.exchange != 0 && round.role != table::Role::kTargets
-                        ? std::make_shared<const ShardPlan>(self_, owners)
-                        : late;
-  ByteWriter head = begin_message(ShardMessage::kAssign);
-  head.byte(static_cast<uint8_t>(round.role));
-  write_rank(head, round.rank);
-  head.word(plan ? round.exchange : 0);
-  if (plan) plan->write(head);
+  const std::shared_ptr<const ShardPlan> plan = new_plan(round, earlier.get());
+  const std::vector<net::Peer> owners = owners_of(round, (plan || !earlier ? plan : earlier->plan).get());
+  const ByteWriter head = begin_assign(round.role, round.rank, round.exchange, plan.get());
+  if (round.role == table::Role::kAgain) {
+    spdlog::debug("exchange {:x}: its sources post again, after {} losses", round.exchange,
+                  earlier ? earlier->lost.size() : 0);
+    ++counters_.rounds_repeated;
+  }
 
   std::map<net::Peer, std::vector<Value>> shares;
   for (size_t shard = 0; shard < all.size(); ++shard) shares[owners[shard]].push_back(follow(all[shard]));
@@ -326,10 +369,6 @@ void ShardCourier::begin(const Round& round, Time now) {
     counters_.shards_lent += thunks.size();
     links_.send_about_shards(owner, out.take(), net::Priority::kUrgent);
   }
-  // Sources may have run here before the round was worth spreading.
-  if (plan)
-    machine_.tables().mailbox().release(round.exchange,
-                                        [&](const table::Piece& whole) { distribute(*plan, whole); });
   std::vector<Value>& own = shares[self_];
   drop_taken(own);
   start(own, round.role, round.rank, round.exchange, plan, now);
@@ -343,7 +382,7 @@ void ShardCourier::on_assign(const net::Peer& from, ByteReader& in, Time now) {
   const auto role = static_cast<table::Role>(in.byte());
   const Rank rank = read_rank(in);
   const uint64_t exchange = in.word();
-  const auto plan = exchange == 0 ? nullptr : std::make_shared<const ShardPlan>(from, in);
+  const auto plan = exchange == 0 ? nullptr : std::make_shared<const ShardPlan>(in);
   const std::vector<Value> thunks = in.done() ? std::vector<Value>() : heap_.borrow(from, in.rest());
   start(thunks, role, rank, exchange, plan, now);
 }
@@ -355,9 +394,9 @@ void ShardCourier::on_share(const net::Peer& from, ByteReader& in) {
   tasks_.start(thunks, table::Role::kGuess, Rank::last());
 }
 
-void ShardCourier::end(uint64_t exchange) {
+void ShardCourier::end(uint64_t exchange, bool tells_others) {
   const std::shared_ptr<const ShardPlan> plan = find_plan(exchange);
-  if (const std::scoped_lock lock(mutex_); exchanges_.erase(exchange) == 0 || plan->maker() != self_) return;
+  if (const std::scoped_lock lock(mutex_); exchanges_.erase(exchange) == 0 || !tells_others) return;
   ByteWriter out = begin_message(ShardMessage::kClose);
   out.word(exchange);
   for (const net::Peer& node : plan->nodes())

@@ -38,6 +38,8 @@ class ShardCourier : private table::Courier {
   struct Counters {
     uint64_t rounds = 0;
     uint64_t shards_lent = 0;
+    uint64_t shards_sent_on = 0;
+    uint64_t rounds_repeated = 0;
   };
 
   ShardCourier(machine::Machine& machine, Scheduler& scheduler, graph::GlobalHeap& heap, ShardLinks& links,
@@ -77,6 +79,14 @@ class ShardCourier : private table::Courier {
     bool is_demanded = false;
     Rank rank;
   };
+  // A shard on its way from its recipe to its owner.
+  struct Stray {
+    heap::Handle thunk;
+    heap::Handle wait;
+    table::Claim claim;
+    table::Role role{};
+    Rank rank;
+  };
   // For pieces, or without a claim for room to post.
   struct Wait {
     heap::Handle remote;
@@ -90,12 +100,15 @@ class ShardCourier : private table::Courier {
   Value place(Value thunks, uint64_t exchange, table::Role role) override;
   Value post(const table::Piece& whole, bool is_last) override;
   Value await(const table::Claim& claim) override;
+  table::Fate fate(const table::Claim& claim, table::Role role) override;
+  Value reroute(Value thunk, const table::Claim& claim, table::Role role) override;
   bool wants_spare(uint64_t exchange, table::Zone zone) override;
   Value keep(uint64_t exchange, table::Zone zone, std::span<const table::Run> runs) override;
   void add_lease(Value lease, uint64_t exchange) override;
   Value recall(uint64_t exchange, const table::Claim& claim) override;
   void close(uint64_t exchange) override;
 
+  Rank rank_of_caller();
   heap::Handle make_wait();
   Value wait_for(const std::optional<table::Claim>& claim, Duration patience,
                  const std::optional<ShardSpares::Posted>& spare = {});
@@ -109,12 +122,15 @@ class ShardCourier : private table::Courier {
 
   void start(std::span<const Value> thunks, table::Role role, const Rank& rank, uint64_t exchange,
              std::shared_ptr<const ShardPlan> plan, Time now);
-  [[nodiscard]] std::vector<net::Peer> owners_of(const Round& round, const ShardPlan* plan) const;
-  std::shared_ptr<const ShardPlan> plan_for_held_mail(const Round& round);
+  std::shared_ptr<const ShardPlan> new_plan(const Round& round, const OpenExchange* earlier);
+  std::vector<net::Peer> owners_of(const Round& round, const ShardPlan* plan);
+  static ByteWriter begin_assign(table::Role role, const Rank& rank, uint64_t exchange,
+                                 const ShardPlan* plan);
   void begin(const Round& round, Time now);
+  void send_on(const Stray& stray);
   void on_assign(const net::Peer& from, ByteReader& in, Time now);
   void on_share(const net::Peer& from, ByteReader& in);
-  void end(uint64_t exchange);
+  void end(uint64_t exchange, bool tells_others);
   bool is_over(Wait& wait, Time now);
   void end_waits(Time now);
 
@@ -133,6 +149,7 @@ class ShardCourier : private table::Courier {
   std::map<uint64_t, std::shared_ptr<OpenExchange>> exchanges_;
   std::vector<std::shared_ptr<OpenExchange>> drained_;  // Their last source here has just ended.
   std::vector<Round> rounds_;
+  std::vector<Stray> strays_;
   std::vector<Wait> waits_;
   std::vector<uint64_t> closed_;
   Duration waiting_work_{};  // In this node's sparks.

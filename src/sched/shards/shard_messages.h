@@ -13,6 +13,7 @@
 //   Recall              exchange, zone, the exchange that the answer is for
 //   Recalled            that exchange, zone, a table::Letter or nothing
 //   Forget              exchanges
+//   Tip                 exchange, zone, the node that has that spare
 //
 // Zeros follow the kind of a message that has a letter, so that its words are aligned.
 #pragma once
@@ -39,7 +40,8 @@ enum class ShardMessage : uint8_t {
   kKept,
   kRecall,
   kRecalled,
-  kForget
+  kForget,
+  kTip
 };
 
 // To protobuf it is field 31, with the kind as its value. So a roll call passes for a hint about stealing,

@@ -1,5 +1,7 @@
 #include "sched/shards/shard_spares.h"
 
+#include <spdlog/spdlog.h>
+
 #include <array>
 #include <utility>
 
@@ -18,7 +20,7 @@ ShardSpares::~ShardSpares() { machine_.heap().remove_roots(this); }
 
 std::optional<ShardSpares::Posted> ShardSpares::keep(const ShardPlan& plan, uint64_t exchange,
                                                      table::Zone zone, std::span<const table::Run> runs) {
-  const std::optional<net::Peer> partner = plan.partner_of(zone);
+  const std::optional<net::Peer> partner = plan.share_of(zone).partner;
   if (!partner) return std::nullopt;
   constexpr std::array<table::Word, table::block_words(0, 0, 0)> kNoEntries{};
   const table::Run none(kNoEntries);
@@ -63,12 +65,42 @@ void ShardSpares::add_lease(Value lease, uint64_t exchange, std::shared_ptr<cons
 bool ShardSpares::recall(uint64_t exchange, table::Zone zone, uint64_t reply) {
   const std::scoped_lock lock(mutex_);
   const auto lease = leases_.find(exchange);
-  const std::optional<net::Peer> partner =
-      lease == leases_.end() ? std::nullopt : lease->second.plan->partner_of(zone);
+  const auto tip = tips_.extract({exchange, zone.number});
+  const std::optional<net::Peer> partner = tip ? tip.mapped()
+                                           : lease == leases_.end()
+                                               ? std::nullopt
+                                               : lease->second.plan->share_of(zone).partner;
   if (!partner) return false;
-  recalls_.push_back({*partner, exchange, zone, reply});
+  recalls_.push_back({*partner, exchange, zone, reply, !tip.empty()});
   has_news_ = true;
   return true;
+}
+
+bool ShardSpares::has_lease(uint64_t exchange) {
+  const std::scoped_lock lock(mutex_);
+  return leases_.contains(exchange);
+}
+
+bool ShardSpares::has_tip(uint64_t exchange, table::Zone zone) {
+  const std::scoped_lock lock(mutex_);
+  return tips_.contains({exchange, zone.number});
+}
+
+std::optional<std::string> ShardSpares::tip_for(uint64_t exchange, table::Zone zone,
+                                                const ShardOwners& owners) {
+  const auto lease = leases_.find(exchange);
+  if (lease == leases_.end()) return std::nullopt;
+  const std::optional<net::Peer>& partner = lease->second.plan->share_of(zone).partner;
+  if (!partner) return std::nullopt;
+  ByteWriter out = begin_message(ShardMessage::kTip);
+  for (const uint64_t word : {exchange, zone.number}) out.word(word);
+  // Any node can say that it has none.
+  out.raw((owners.is_able(*partner) ? *partner : self_).bytes());
+  return out.take();
+}
+
+void ShardSpares::renew_lease(uint64_t exchange, std::shared_ptr<const ShardPlan> plan) {
+  if (const auto lease = leases_.find(exchange); lease != leases_.end()) lease->second.plan = std::move(plan);
 }
 
 void ShardSpares::sweep(heap::Collector& collector) {
@@ -97,7 +129,7 @@ std::string ShardSpares::lend(uint64_t exchange, std::span<const Value> thunks, 
 void ShardSpares::step(const ShardOwners& owners) {
   has_news_ = false;
   for (const Recall& recall : std::exchange(recalls_, {})) {
-    if (recall.partner == self_ || !owners.is_able(recall.partner)) {
+    if (recall.partner == self_ || !(recall.is_by_tip || owners.is_able(recall.partner))) {
       deliver(recall.reply, recall.zone, machine_.tables().spares().find(recall.exchange, recall.zone));
       continue;
     }
@@ -117,6 +149,7 @@ void ShardSpares::step(const ShardOwners& owners) {
 }
 
 void ShardSpares::deliver(uint64_t reply, table::Zone zone, std::string_view letter) {
+  spdlog::debug("the spare of zone {} has {} bytes", zone.number, letter.size());
   ++(letter.empty() ? lost_ : recalled_);
   if (letter.empty()) return machine_.tables().mailbox().close(reply);
   machine_.tables().mailbox().add_spare(reply, zone, letter);
@@ -125,10 +158,15 @@ void ShardSpares::deliver(uint64_t reply, table::Zone zone, std::string_view let
 void ShardSpares::on_message(const net::Peer& from, ShardMessage kind, ByteReader& in) {
   table::Spares& spares = machine_.tables().spares();
   if (kind == ShardMessage::kForget) {
-    while (!in.done()) spares.forget(in.word());
+    const std::scoped_lock lock(mutex_);
+    while (!in.done()) {
+      const uint64_t exchange = in.word();
+      spares.forget(exchange);
+      tips_.erase(tips_.lower_bound({exchange, 0}), tips_.upper_bound({exchange, UINT64_MAX}));
+    }
     return;
   }
-  if (kind != ShardMessage::kRecall && kind != ShardMessage::kKept) letters_.open(from, in);
+  if (kind == ShardMessage::kSpare || kind == ShardMessage::kRecalled) letters_.open(from, in);
   const uint64_t exchange = in.word();
   const table::Zone zone{in.word()};
   if (zone.number == 0 || zone.number > UINT32_MAX) throw Error("malformed message: a spare has no shard");
@@ -137,6 +175,12 @@ void ShardSpares::on_message(const net::Peer& from, ShardMessage kind, ByteReade
     ByteWriter out = begin_message(ShardMessage::kKept);
     for (const uint64_t word : {exchange, zone.number}) out.word(word);
     return links_.send_about_shards(from, out.take(), net::Priority::kUrgent);
+  }
+  if (kind == ShardMessage::kTip) {
+    const net::Peer partner = net::Peer::from_bytes(in.rest());
+    const std::scoped_lock lock(mutex_);
+    tips_[{exchange, zone.number}] = partner;
+    return;
   }
   if (kind == ShardMessage::kKept) return stop_awaiting({from, exchange, zone.number});
   if (kind == ShardMessage::kRecalled) return deliver(exchange, zone, in.rest());

@@ -1,5 +1,5 @@
 // Sends spares to their partners, asks for them back, and has them forgotten once their lease has died. See
-// Note [Spares]. The first three calls come from any evaluator, and the rest from the loop.
+// Note [Spares]. The calls up to has_tip() come from any evaluator, and the rest from the loop.
 #pragma once
 
 #include <atomic>
@@ -36,6 +36,14 @@ class ShardSpares : private heap::Roots {
   // Has the pieces delivered to this node's mailbox as exchange `reply`, or that closed. Returns whether
   // either may happen.
   bool recall(uint64_t exchange, table::Zone zone, uint64_t reply);
+  bool has_lease(uint64_t exchange);
+  // Whether the node with the lease has said where a spare is. One recall uses that up.
+  bool has_tip(uint64_t exchange, table::Zone zone);
+
+  // The message that says so.
+  std::optional<std::string> tip_for(uint64_t exchange, table::Zone zone, const ShardOwners& owners);
+  // If it has one.
+  void renew_lease(uint64_t exchange, std::shared_ptr<const ShardPlan> plan);
 
   // Until its partner has it or is lost, or nothing awaits it.
   bool is_on_its_way(const Posted& spare);
@@ -63,6 +71,7 @@ class ShardSpares : private heap::Roots {
     uint64_t exchange = 0;
     table::Zone zone;
     uint64_t reply = 0;
+    bool is_by_tip = false;
   };
 
   void sweep(heap::Collector& collector) override;
@@ -81,6 +90,7 @@ class ShardSpares : private heap::Roots {
   std::map<uint64_t, Lease> leases_;
   std::vector<uint64_t> young_;
   std::vector<std::pair<uint64_t, std::shared_ptr<const ShardPlan>>> expired_;
+  std::map<std::pair<uint64_t, uint64_t>, net::Peer> tips_;  // By exchange and zone.
   std::vector<Recall> recalls_;
   std::set<Posted> on_their_way_;
 };

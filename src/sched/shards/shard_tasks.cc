@@ -30,9 +30,9 @@ void ShardTasks::start_sources(std::span<const Value> thunks, OpenExchange& exch
 // The maker does not help. A source that came home would have no recipe, and would be lost with its input.
 void ShardTasks::on_sources_ended(const std::shared_ptr<OpenExchange>& exchange, Time now) {
   if (exchange->plan->maker() == self_) return;
-  const std::span<const net::Peer> nodes = exchange->plan->nodes();
-  const auto place = static_cast<uint64_t>(std::ranges::find(nodes, self_) - nodes.begin());
-  if (place < nodes.size() && policy::offers_help(now - exchange->opened_at)) pass_on({exchange, place});
+  const size_t place = exchange->plan->index_of(self_);
+  if (place < exchange->plan->nodes().size() && policy::offers_help(now - exchange->opened_at))
+    pass_on({exchange, place});
 }
 
 bool ShardTasks::on_offer(const std::shared_ptr<OpenExchange>& exchange, ByteReader& in) {

@@ -10,6 +10,7 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -29,6 +30,7 @@ struct OpenExchange {
   const Rank rank;  // Of its maker.
   const Time opened_at;
   std::atomic<int64_t> unfinished = 0;
+  std::set<net::Peer> lost;  // Of its plan's nodes. It changes only while the evaluators are stopped.
   // These two are the loop's.
   std::vector<Stamp> sources;
   size_t shared = 0;
