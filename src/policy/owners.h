@@ -1,11 +1,11 @@
 // Which node owns each shard of a table. See Note [Policies].
 //
-// The nodes that a run began with own equal stretches of hashes, so a shard's halves stay where it was, and
-// what is posted to a node is one slice. A later node takes its share evenly from all, and an absent node's
-// share goes evenly to all. Neither moves any other shard.
+// At first each node owns one stretch of hashes, in the order of their places. So a shard's halves stay where
+// it was, and what is posted to a node is one slice. When the nodes' shares change, as few shards move as can.
 #pragma once
 
 #include <cstddef>
+#include <span>
 #include <vector>
 
 #include "base/switch.h"
@@ -45,8 +45,8 @@ struct SourcesLeft {
 // How many of those that wait should go to a node that has none.
 size_t sources_to_share(const SourcesLeft& left);
 
-// Gives each shard's place in the roster, which is one that is able. One place at least must be. The first
-// `founders` places are the run's first nodes, and `shards` is a power of two.
-std::vector<size_t> owners(size_t shards, size_t founders, const std::vector<bool>& is_able);
+// Gives each shard's place in the roster, from each place's share. `earlier` is an earlier answer, or empty.
+// Both numbers of shards are powers of two.
+std::vector<size_t> owners(size_t shards, std::span<const double> shares, std::span<const size_t> earlier = {});
 
 }  // namespace lazuli::policy

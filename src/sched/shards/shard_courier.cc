@@ -100,7 +100,7 @@ Value ShardCourier::post(const table::Piece& whole, bool is_last) {
   table::Mailbox& mailbox = machine_.tables().mailbox();
   machine_.tables().spares().give_way();
   if (exchange) {
-    distribute(*exchange->plan, whole);
+    distribute(*exchange, whole);
   } else {
     may_spread() ? mailbox.hold(whole) : mailbox.add(whole);
   }
@@ -113,15 +113,27 @@ Value ShardCourier::post(const table::Piece& whole, bool is_last) {
   return after_posting();
 }
 
-void ShardCourier::distribute(const ShardPlan& plan, const table::Piece& whole) {
+void ShardCourier::distribute(OpenExchange& exchange, const table::Piece& whole) {
+  const ShardPlan& plan = *exchange.plan;
   table::Entries rest = whole.entries;
   const bool is_for_all = plan.share_of({whole.origin.source}).is_new;
   for (const ShardPlan::Share& share : plan.shares()) {
     const table::Piece piece{whole.origin, share.stretch, rest.take_up_to(share.stretch.last),
                              whole.is_of_set};
     if (!is_for_all && !share.is_new) continue;
-    share.owner == self_ ? machine_.tables().mailbox().add(piece) : letters_.add(share.owner, piece);
+    share.owner == self_ ? deliver(&exchange, self_, piece) : letters_.add(share.owner, piece);
   }
+}
+
+void ShardCourier::deliver(OpenExchange* exchange, const net::Peer& from, const table::Piece& piece) {
+  machine_.tables().mailbox().add(piece);
+  if (exchange == nullptr || exchange->shards == 0) return;
+  const size_t index = exchange->plan->index_of(from);
+  const Time now = clock_.read({});
+  const std::scoped_lock lock(mutex_);
+  if (index >= exchange->deliveries.size()) return;
+  exchange->deliveries[index].entries += piece.entries.size();
+  exchange->deliveries[index].took = now - exchange->opened_at;
 }
 
 Value ShardCourier::after_posting(const std::optional<ShardSpares::Posted>& spare) {
@@ -195,7 +207,7 @@ void ShardCourier::start(std::span<const Value> thunks, table::Role role, const 
     spares_.renew_lease(exchange, plan);
     // Sources may have run here before the round was worth spreading, or since a snapshot was loaded.
     machine_.tables().mailbox().release(exchange,
-                                        [&](const table::Piece& whole) { distribute(*plan, whole); });
+                                        [&](const table::Piece& whole) { distribute(*exchanges_.at(exchange), whole); });
   }
   if (are_sources) {
     tasks_.start_sources(thunks, *exchanges_.at(exchange));
@@ -240,10 +252,9 @@ void ShardCourier::on_message(const net::Peer& from, std::string_view bytes, Tim
   ByteReader in(bytes.substr(kShardMessageMark.size()));
   switch (const auto kind = static_cast<ShardMessage>(in.byte())) {
     case ShardMessage::kRollCall:
-      return links_.send_about_shards(from, begin_message(ShardMessage::kPresent).take(),
-                                      net::Priority::kUrgent);
+      return owners_.on_roll_call(from);
     case ShardMessage::kPresent:
-      owners_.on_present(from);
+      owners_.on_present(from, in);
       if (next_step_ != kNever) has_news_ = true;
       return;
     case ShardMessage::kAssign:
@@ -256,8 +267,7 @@ void ShardCourier::on_message(const net::Peer& from, std::string_view bytes, Tim
     case ShardMessage::kLetter:
       letters_.open(from, in);
       machine_.tables().spares().give_way();
-      table::read_pieces(in.rest(),
-                         [&](const table::Piece& piece) { machine_.tables().mailbox().add(piece); });
+      table::read_pieces(in.rest(), [&](const table::Piece& piece) { deliver(find(piece.origin.exchange).get(), from, piece); });
       break;
     case ShardMessage::kTaken:
       return letters_.on_taken(from, in.varint());
@@ -265,7 +275,9 @@ void ShardCourier::on_message(const net::Peer& from, std::string_view bytes, Tim
       const heap::Heap::Access access(machine_.heap());
       const uint64_t exchange = in.word();
       machine_.tables().close(exchange);
-      return end(exchange, /*tells_others=*/false);
+      const std::scoped_lock lock(mutex_);
+      exchanges_.erase(exchange);
+      return;
     }
     default:
       spares_.on_message(from, kind, in);
@@ -285,7 +297,7 @@ Time ShardCourier::send_letters(Time now) {
 void ShardCourier::step(Time now) {
   has_news_ = false;
   next_step_ = kNever;
-  for (const uint64_t exchange : std::exchange(closed_, {})) end(exchange, /*tells_others=*/true);
+  for (const uint64_t exchange : std::exchange(closed_, {})) end(exchange, now);
   if (!rounds_.empty()) {
     wants_roster_ = !owners_.has_roster();
     if (const Time until = owners_.call(now); until > now) {
@@ -372,6 +384,10 @@ void ShardCourier::begin(const Round& round, Time now) {
   std::vector<Value>& own = shares[self_];
   drop_taken(own);
   start(own, round.role, round.rank, round.exchange, plan, now);
+  if (plan && (round.role == table::Role::kSources || round.role == table::Role::kGuess) && !earlier) {
+    exchanges_.at(round.exchange)->shards = all.size();
+    exchanges_.at(round.exchange)->deliveries.resize(plan->nodes().size());
+  }
   spdlog::trace("round at {:.6f}: exchange {:x}, {} shards, {} here",
                 seconds(clock_.read({}).time_since_epoch()), round.exchange, all.size(), own.size());
   ++counters_.rounds;
@@ -394,12 +410,20 @@ void ShardCourier::on_share(const net::Peer& from, ByteReader& in) {
   tasks_.start(thunks, table::Role::kGuess, Rank::last());
 }
 
-void ShardCourier::end(uint64_t exchange, bool tells_others) {
-  const std::shared_ptr<const ShardPlan> plan = find_plan(exchange);
-  if (const std::scoped_lock lock(mutex_); exchanges_.erase(exchange) == 0 || !tells_others) return;
+void ShardCourier::end(uint64_t exchange, Time now) {
+  const std::shared_ptr<const OpenExchange> open = find(exchange);
+  if (!open) return;
+  exchanges_.erase(exchange);
+  const ShardPlan& plan = *open->plan;
+  if (open->shards > 0 && open->lost.empty()) {
+    size_t mail_bytes = 0;
+    for (const policy::Delivery& delivery : open->deliveries) mail_bytes += delivery.entries * sizeof(table::Word);
+    owners_.learn(plan, open->shards, open->deliveries,
+                  machine_.heap().statistics().live_bytes + machine_.tables().spares().bytes() + mail_bytes, now);
+  }
   ByteWriter out = begin_message(ShardMessage::kClose);
   out.word(exchange);
-  for (const net::Peer& node : plan->nodes())
+  for (const net::Peer& node : plan.nodes())
     if (node != self_) links_.send_about_shards(node, std::string(out.view()), net::Priority::kUrgent);
 }
 

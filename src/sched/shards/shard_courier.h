@@ -114,7 +114,8 @@ class ShardCourier : private table::Courier {
                  const std::optional<ShardSpares::Posted>& spare = {});
   void tell_loop();
   [[nodiscard]] bool may_spread() const { return has_peers_ && !scheduler_.drops_sparks(); }
-  void distribute(const ShardPlan& plan, const table::Piece& whole);
+  void distribute(OpenExchange& exchange, const table::Piece& whole);
+  void deliver(OpenExchange* exchange, const net::Peer& from, const table::Piece& piece);
   Value after_posting(const std::optional<ShardSpares::Posted>& spare = {});
   // These two give null unless it is open here.
   std::shared_ptr<OpenExchange> find(uint64_t exchange);
@@ -130,7 +131,7 @@ class ShardCourier : private table::Courier {
   void send_on(const Stray& stray);
   void on_assign(const net::Peer& from, ByteReader& in, Time now);
   void on_share(const net::Peer& from, ByteReader& in);
-  void end(uint64_t exchange, bool tells_others);
+  void end(uint64_t exchange, Time now);
   bool is_over(Wait& wait, Time now);
   void end_waits(Time now);
 
@@ -156,7 +157,7 @@ class ShardCourier : private table::Courier {
   Time waiting_work_seen_at_{};
 
   // The loop's.
-  ShardOwners owners_{self_, links_};
+  ShardOwners owners_{self_, links_, machine_.evaluators(), machine_.heap().limit_bytes()};
   bool wants_roster_ = false;
   ShardTasks tasks_{machine_, scheduler_.tasks(), heap_, links_, self_};
   Time next_step_ = kNever;

@@ -1,7 +1,8 @@
 // What the couriers of one run say to each other, on Channel::kSched. A message is two bytes that begin no
 // wire::Steal, its kind, and a body:
 //
-//   RollCall, Present   nothing
+//   RollCall            nothing
+//   Present             the node's threads, and the job's limit of memory there
 //   Assign              role, exchange or 0, its plan unless that is 0, and a loan if bytes are left
 //   Letter              a table::Letter
 //   Taken               how many more bytes of letters have come

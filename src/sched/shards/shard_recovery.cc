@@ -54,7 +54,7 @@ void ShardCourier::send_on(const Stray& stray) {
   const net::Peer owner =
       goes_by_plan ? exchange->plan->share_of(zone).owner : owners_.assign(shards)[zone.number - shards];
   const Value thunk = follow(stray.thunk.get());
-  spdlog::debug("exchange {:x}: zone {} goes on to {}", number, zone.number, owner.address.port);
+  spdlog::debug("exchange {:x}: zone {} goes on to {}", number, zone.number, owner.address.str());
   if (owner == self_ || !SparkQueue::is_waiting(thunk))
     return machine_.resolve(stray.wait.get(), table::kNotYet);
 

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "graph/global_heap.h"
+#include "policy/owner_speeds.h"
 #include "sched/scheduler.h"
 #include "sched/shards/shard_messages.h"
 #include "sched/shards/shard_plan.h"
@@ -31,6 +32,8 @@ struct OpenExchange {
   const Time opened_at;
   std::atomic<int64_t> unfinished = 0;
   std::set<net::Peer> lost;  // Of its plan's nodes. It changes only while the evaluators are stopped.
+  size_t shards = 0;  // On its maker, which keeps these for each node of the plan, under the courier's mutex.
+  std::vector<policy::Delivery> deliveries;
   // These two are the loop's.
   std::vector<Stamp> sources;
   size_t shared = 0;
