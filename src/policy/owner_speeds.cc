@@ -79,7 +79,8 @@ std::vector<double> shares(std::span<const Candidate> candidates, double table_b
   for (size_t i = 0; i < candidates.size(); ++i) {
     const auto& [speed, bytes, is_maker] = candidates[i];
     if (speed > 0)
-      claims.push_back({i, speed >= least_speed || is_maker ? speed : kNextToNothing * speed, bytes * share_per_byte});
+      claims.push_back(
+          {i, speed >= least_speed || is_maker ? speed : kNextToNothing * speed, bytes * share_per_byte});
   }
   std::ranges::sort(claims, {}, [](const Claim& claim) { return claim.most / claim.speed; });
   std::vector<double> speed_from(claims.size() + 1);

@@ -1,8 +1,8 @@
 // How much of a table each node should own. See Note [Policies].
 //
-// The maker of an exchange gets a like part of what every owner posts. When the last of that arrives tells how
-// quick the owner is, whether its processor or its link holds it back. One that is late round after round gets
-// less. One that would get very little gets none, unless the table needs its memory.
+// The maker of an exchange gets a like part of what every owner posts. When the last of that arrives tells
+// how quick the owner is, whether its processor or its link holds it back. One that is late round after round
+// gets less. One that would get very little gets none, unless the table needs its memory.
 #pragma once
 
 #include <cstddef>
@@ -28,7 +28,8 @@ struct Delivery {
 std::vector<double> lateness(std::span<const Delivery> deliveries, size_t shards);
 // Whether so many exchanges, which took so long, are enough to judge by.
 bool is_evidence(size_t exchanges, Duration took);
-// From a node's lateness in those. The maker never gets more than its threads, since its own mail needs no link.
+// From a node's lateness in those. The maker never gets more than its threads, since its own mail needs no
+// link.
 double judged_speed(double speed, size_t threads, bool is_maker, std::vector<double> lateness);
 
 struct Candidate {

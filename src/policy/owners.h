@@ -1,7 +1,8 @@
 // Which node owns each shard of a table. See Note [Policies].
 //
 // At first each node owns one stretch of hashes, in the order of their places. So a shard's halves stay where
-// it was, and what is posted to a node is one slice. When the nodes' shares change, as few shards move as can.
+// it was, and what is posted to a node is one slice. When the nodes' shares change, as few shards move as
+// can.
 #pragma once
 
 #include <cstddef>
@@ -47,6 +48,7 @@ size_t sources_to_share(const SourcesLeft& left);
 
 // Gives each shard's place in the roster, from each place's share. `earlier` is an earlier answer, or empty.
 // Both numbers of shards are powers of two.
-std::vector<size_t> owners(size_t shards, std::span<const double> shares, std::span<const size_t> earlier = {});
+std::vector<size_t> owners(size_t shards, std::span<const double> shares,
+                           std::span<const size_t> earlier = {});
 
 }  // namespace lazuli::policy

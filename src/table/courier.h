@@ -19,7 +19,14 @@ inline constexpr Value kNotYet = Value::nullary(2);
 // have posted before.
 enum class Role : uint8_t { kSources, kTargets, kGuess, kAgain };
 
-// What a shard should do before its work. See Note [Posting again].
+// Who asks what it should do before its work. See Note [Posting again].
+enum class Asker : uint8_t {
+  kSource,
+  kTarget,  // It has awaited its mail.
+  kMaker,   // Between the two rounds.
+  kMender,  // It would have the sources post again.
+  kMended,  // It has done so.
+};
 enum class Fate : uint8_t { kHere, kPostAgain, kElsewhere };
 
 class Courier {
@@ -32,13 +39,12 @@ class Courier {
   virtual Value place(Value thunks, uint64_t exchange, Role role) = 0;
   // The entries are grouped by shard. The wait is for room to post more.
   virtual Value post(const Piece& whole, bool is_last) = 0;
-  // Every block has been posted. The wait is for those on their way.
+  // Every block has been posted. The wait is for those on their way. A claim of none waits for the sources
+  // that are posting again.
   virtual Value await(const Claim& claim) = 0;
-  // For a source, or for a target that has awaited its mail. With kAgain, it is for the maker between the
-  // rounds.
-  virtual Fate fate(const Claim& claim, Role role) = 0;
-  // After kElsewhere. Lends the thunk to the zone's owner, or gives kNotYet if that is this node.
-  virtual Value reroute(Value thunk, const Claim& claim, Role role) = 0;
+  virtual Fate fate(const Claim& claim, Asker asker) = 0;
+  // Lends the thunk to the node where it belongs, or gives kNotYet if that is this one.
+  virtual Value reroute(Value thunk, const Claim& claim, Asker asker) = 0;
   // See Note [Spares].
   virtual bool wants_spare(uint64_t exchange, Zone zone) = 0;
   virtual Value keep(uint64_t exchange, Zone zone, std::span<const Run> runs) = 0;

@@ -88,7 +88,7 @@ uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
     case Primitive::ShardReroute: {
       const std::span<const Word> label = words_of(Value{b});
       return box(heap_, courier_ != nullptr
-                            ? courier_->reroute(Value{a}, claim_of(label), static_cast<Role>(label[3]))
+                            ? courier_->reroute(Value{a}, claim_of(label), static_cast<Asker>(label[3]))
                             : kNotYet);
     }
     case Primitive::ExchangeOpen:
@@ -158,13 +158,14 @@ Value Service::place(Value thunks, uint64_t exchange, Role role) {
   return courier_ == nullptr ? Value{} : courier_->place(thunks, exchange, role);
 }
 
-// The label is a claim and a role. A snapshot has no mail, so an exchange of an earlier run must post again.
+// The label is a claim and an Asker. A snapshot has no mail, so an exchange of an earlier run must post
+// again.
 Fate Service::fate(std::span<const Word> label) {
   if (courier_ == nullptr) return Fate::kHere;
-  const auto role = static_cast<Role>(label[3]);
-  const Fate fate = role == Role::kAgain && !exchanges_.has_made(label[0] / (kRoleMask + 1))
+  const auto asker = static_cast<Asker>(label[3]);
+  const Fate fate = asker == Asker::kMaker && !exchanges_.has_made(label[0] / (kRoleMask + 1))
                         ? Fate::kPostAgain
-                        : courier_->fate(claim_of(label), role);
+                        : courier_->fate(claim_of(label), asker);
   if (fate != Fate::kHere) ++misses_;
   return fate;
 }

@@ -42,9 +42,19 @@ data Placement = AsSparks | Placed | NotYet
 data Fate = Here | PostAgain | Elsewhere
   deriving (Enum)
 
+-- | table::Asker.
+data Asker = Source | Target | Maker | Mender | Mended
+  deriving (Enum)
+
+-- | The last number only keeps two questions from being shared.
+question :: Asker -> Int -> Zone -> Int -> Int -> Bytes
+question asker exchange zone posted = label exchange zone posted (fromEnum asker)
+
+fateOf :: Bytes -> Fate
+fateOf asked = toEnum (shardFate asked)
+
 -- | table::Role.
-asSources, asTargets, asGuess, asAgain :: Int
-asSources = 0
+asTargets, asGuess, asAgain :: Int
 asTargets = 1
 asGuess = 2
 asAgain = 3
@@ -299,29 +309,28 @@ sourcesOver ticket@(Ticket number) depth table source = keeping table $ overZone
   where
     -- It asks before it opens its input, which would bring that here.
     go :: Int -> Zone -> View -> Sent
-    go tries !zone view = case toEnum (shardFate asked) of
+    go tries !zone view = case fateOf asked of
       Elsewhere | tries > 0 -> sentOn asked (go (tries - 1) zone view) (go 0 zone view)
       _ -> source zone $! spans zone (open zone view)
       where
-        !asked = label (4 * (number `quot` 4)) zone 0 asSources tries
+        !asked = question Source (4 * (number `quot` 4)) zone 0 tries
 
 -- | Each try costs a loan or a round, and could fail as the last did.
 mostTries :: Int
 mostTries = 4
 
--- | The first thunk, which a shard's owner evaluates. If that is this node, the second.
+-- | The first thunk, which is evaluated where the asker belongs. If that is this node, the second.
 sentOn :: Bytes -> a -> a -> a
 {-# NOINLINE sentOn #-}
 sentOn asked there here = case shardReroute there asked of
   Box Placed -> there
   _ -> here
 
--- | All that a target needs to know: the exchange, how many blocks were posted, the outboxes, and the rounds in which
--- the sources post again.
-data Inbox = Inbox !Int !Int !(Far [Trie]) !(Far Reposts)
+-- | All that a target needs to know: the exchange, how many blocks were posted, the outboxes, and the sources.
+data Inbox = Inbox !Int !Int !(Far [Trie]) !(Far Senders)
 
--- | To evaluate it is to have the sources post again. The box keeps the next from being evaluated ahead.
-data Reposts = Reposted !(Far Reposts)
+-- | The arguments of 'sourcesOver', without the leases, which recipes would keep for ever.
+data Senders = Senders !Int !Trie (Zone -> [Span] -> Sent)
 
 -- | The arguments are those of 'sourcesOver', and its result.
 inboxOf :: Ticket -> Int -> Table k v -> (Zone -> [Span] -> Sent) -> [Sent] -> Inbox
@@ -331,34 +340,38 @@ inboxOf (Ticket exchange) depth (Table _ trie _) source = go 0 []
     go !posted !outboxes (Sent blocksPosted outbox : rest) =
       go (posted + blocksPosted) (if count outbox > 0 then outbox : outboxes else outboxes) rest
     go posted outboxes []
-      | posted > 0, PostAgain <- toEnum (shardFate (label exchange rootZone posted asAgain 0)), Reposted later <- reposts 0 =
-          Inbox exchange posted kept later
-      | otherwise = Inbox exchange posted kept (far (reposts 1))
+      | posted > 0, PostAgain <- fateOf (question Maker exchange rootZone posted 0) = mend exchange senders 0 `pseq` inbox
+      | otherwise = inbox
       where
-        !kept = let !ordered = reverse outboxes in far ordered
-    reposts = repostsOf exchange depth trie source
+        !inbox = let !ordered = reverse outboxes in Inbox exchange posted (far ordered) senders
+    !senders = let !these = Senders depth trie source in far these
 
--- | It is given no leases, which recipes would keep for ever. The last argument only keeps the rounds from being shared.
-repostsOf :: Int -> Int -> Trie -> (Zone -> [Span] -> Sent) -> Int -> Reposts
-{-# NOINLINE repostsOf #-}
-repostsOf exchange depth trie source !number =
-  sourcesOver (Ticket (exchange + asAgain)) depth (Table number trie NoLease) source
-    `pseq` Reposted (far (repostsOf exchange depth trie source (number + 1)))
+-- | Has the sources post again, or waits while they do.
+mend :: Int -> Far Senders -> Int -> ()
+{-# NOINLINE mend #-}
+mend exchange senders tries = sentOn (question Mender exchange rootZone 0 tries) (inTurn 0) (inTurn 1)
+  where
+    inTurn :: Int -> ()
+    inTurn way = case fateOf asked of
+      PostAgain | Senders depth trie source <- near senders ->
+        let !again = length (sourcesOver (Ticket (exchange + asAgain)) depth (Table depth trie NoLease) source)
+         in fateOf (question Mended exchange rootZone 0 again) `pseq` ()
+      _ -> case mailAwait asked of Box end -> end `pseq` ()
+      where
+        !asked = question Mender exchange rootZone 0 way
 
 -- | Does a target's work on the node that has its mail or gets its spare, once all that can come has come.
 atOwner :: Inbox -> Zone -> (Zone -> a) -> a
 {-# NOINLINE atOwner #-}
-atOwner (Inbox exchange posted _ reposts) zone work
-  | posted == 0 = work zone
-  | otherwise = go mostTries reposts
+atOwner (Inbox exchange posted _ senders) zone work = if posted == 0 then work zone else go mostTries
   where
-    go tries left = case mailAwait asked of
-      Box arrival -> arrival `pseq` case toEnum (shardFate asked) of
-        PostAgain | tries > 0, Reposted later <- near left -> go (tries - 1) later
-        Elsewhere | tries > 0 -> sentOn asked (go (tries - 1) left) (go 0 left)
+    go tries = case mailAwait asked of
+      Box arrival -> arrival `pseq` case fateOf asked of
+        PostAgain | tries > 0 -> mend exchange senders (zone + tries) `pseq` go (tries - 1)
+        Elsewhere | tries > 0 -> sentOn asked (go (tries - 1)) (go 0)
         _ -> work zone
       where
-        !asked = label exchange zone posted asTargets tries
+        !asked = question Target exchange zone posted tries
 
 -- | What a function makes of the entries for a zone, which is then spared. Those of one key are taken in the order of
 -- their sources, and combined only at the end. It is to be called under 'atOwner'.

@@ -146,6 +146,7 @@ Value ShardCourier::after_posting(const std::optional<ShardSpares::Posted>& spar
 
 // To give up costs about what the sources have taken, since all of them then run again.
 Value ShardCourier::await(const table::Claim& claim) {
+  if (claim.blocks == 0) return wait_for(claim, {});
   table::Mailbox& mailbox = machine_.tables().mailbox();
   mailbox.release(claim.exchange, [&](const table::Piece& whole) { mailbox.add(whole); });
   const std::optional<size_t> arrived = mailbox.count(claim);
@@ -206,8 +207,8 @@ void ShardCourier::start(std::span<const Value> thunks, table::Role role, const 
     exchanges_[exchange] = std::make_shared<OpenExchange>(exchange, plan, role, rank, now);
     spares_.renew_lease(exchange, plan);
     // Sources may have run here before the round was worth spreading, or since a snapshot was loaded.
-    machine_.tables().mailbox().release(exchange,
-                                        [&](const table::Piece& whole) { distribute(*exchanges_.at(exchange), whole); });
+    machine_.tables().mailbox().release(
+        exchange, [&](const table::Piece& whole) { distribute(*exchanges_.at(exchange), whole); });
   }
   if (are_sources) {
     tasks_.start_sources(thunks, *exchanges_.at(exchange));
@@ -267,7 +268,9 @@ void ShardCourier::on_message(const net::Peer& from, std::string_view bytes, Tim
     case ShardMessage::kLetter:
       letters_.open(from, in);
       machine_.tables().spares().give_way();
-      table::read_pieces(in.rest(), [&](const table::Piece& piece) { deliver(find(piece.origin.exchange).get(), from, piece); });
+      table::read_pieces(in.rest(), [&](const table::Piece& piece) {
+        deliver(find(piece.origin.exchange).get(), from, piece);
+      });
       break;
     case ShardMessage::kTaken:
       return letters_.on_taken(from, in.varint());
@@ -417,9 +420,11 @@ void ShardCourier::end(uint64_t exchange, Time now) {
   const ShardPlan& plan = *open->plan;
   if (open->shards > 0 && open->lost.empty()) {
     size_t mail_bytes = 0;
-    for (const policy::Delivery& delivery : open->deliveries) mail_bytes += delivery.entries * sizeof(table::Word);
+    for (const policy::Delivery& delivery : open->deliveries)
+      mail_bytes += delivery.entries * sizeof(table::Word);
     owners_.learn(plan, open->shards, open->deliveries,
-                  machine_.heap().statistics().live_bytes + machine_.tables().spares().bytes() + mail_bytes, now);
+                  machine_.heap().statistics().live_bytes + machine_.tables().spares().bytes() + mail_bytes,
+                  now);
   }
   ByteWriter out = begin_message(ShardMessage::kClose);
   out.word(exchange);
@@ -436,6 +441,11 @@ bool ShardCourier::is_over(Wait& wait, Time now) {
   }
   // A queue that does not move is dropped.
   if (!wait.claim) return !letters_.is_backed_up();
+  if (wait.claim->blocks == 0) {
+    const auto mending = mendings_.find(wait.claim->exchange);
+    return mending == mendings_.end() || mending->second.has_ended ||
+           now >= (wait.deadline = mending->second.until);
+  }
   if (wait.deadline == kNever) wait.deadline = now + wait.patience;
   const std::optional<size_t> arrived = machine_.tables().mailbox().count(*wait.claim);
   if (!arrived || *arrived >= wait.claim->blocks) return true;

@@ -79,13 +79,18 @@ class ShardCourier : private table::Courier {
     bool is_demanded = false;
     Rank rank;
   };
-  // A shard on its way from its recipe to its owner.
+  // A shard on its way from its recipe to its owner, or a request to post again.
   struct Stray {
     heap::Handle thunk;
     heap::Handle wait;
     table::Claim claim;
-    table::Role role{};
+    table::Asker asker{};
     Rank rank;
+  };
+  // The last time that an exchange's sources were made to post again.
+  struct Mending {
+    bool has_ended = false;
+    Time until;  // No other begins before.
   };
   // For pieces, or without a claim for room to post.
   struct Wait {
@@ -100,8 +105,8 @@ class ShardCourier : private table::Courier {
   Value place(Value thunks, uint64_t exchange, table::Role role) override;
   Value post(const table::Piece& whole, bool is_last) override;
   Value await(const table::Claim& claim) override;
-  table::Fate fate(const table::Claim& claim, table::Role role) override;
-  Value reroute(Value thunk, const table::Claim& claim, table::Role role) override;
+  table::Fate fate(const table::Claim& claim, table::Asker asker) override;
+  Value reroute(Value thunk, const table::Claim& claim, table::Asker asker) override;
   bool wants_spare(uint64_t exchange, table::Zone zone) override;
   Value keep(uint64_t exchange, table::Zone zone, std::span<const table::Run> runs) override;
   void add_lease(Value lease, uint64_t exchange) override;
@@ -128,6 +133,9 @@ class ShardCourier : private table::Courier {
   static ByteWriter begin_assign(table::Role role, const Rank& rank, uint64_t exchange,
                                  const ShardPlan* plan);
   void begin(const Round& round, Time now);
+  table::Fate fate_of_target(const table::Claim& claim, const OpenExchange* exchange);
+  table::Fate fate_of_mender(uint64_t number, const OpenExchange* exchange);
+  net::Peer destination_of(const Stray& stray, const OpenExchange* exchange);
   void send_on(const Stray& stray);
   void on_assign(const net::Peer& from, ByteReader& in, Time now);
   void on_share(const net::Peer& from, ByteReader& in);
@@ -151,6 +159,7 @@ class ShardCourier : private table::Courier {
   std::vector<std::shared_ptr<OpenExchange>> drained_;  // Their last source here has just ended.
   std::vector<Round> rounds_;
   std::vector<Stray> strays_;
+  std::map<uint64_t, Mending> mendings_;
   std::vector<Wait> waits_;
   std::vector<uint64_t> closed_;
   Duration waiting_work_{};  // In this node's sparks.

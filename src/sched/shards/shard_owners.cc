@@ -18,8 +18,10 @@ constexpr Duration kLongestGap = 10s;
 
 ShardOwners::ShardOwners(const net::Peer& self, ShardLinks& links, size_t threads, size_t memory_bytes)
     : self_(self), links_(links) {
-  nodes_[self] = {
-      .is_present = true, .threads = threads, .memory_bytes = memory_bytes, .speed = static_cast<double>(threads)};
+  nodes_[self] = {.is_present = true,
+                  .threads = threads,
+                  .memory_bytes = memory_bytes,
+                  .speed = static_cast<double>(threads)};
 }
 
 void ShardOwners::on_roll_call(const net::Peer& from) {
@@ -77,7 +79,8 @@ std::vector<net::Peer> ShardOwners::assign(size_t shards) {
   bool has_any = false;
   for (size_t place = 0; place < roster_->size(); ++place) {
     const net::Peer& peer = roster_->at(place);
-    if (!is_able(peer) || (peer != self_ && !(roster_->is_present(place) && roster_->takes_work(place)))) continue;
+    if (!is_able(peer) || (peer != self_ && !(roster_->is_present(place) && roster_->takes_work(place))))
+      continue;
     const Node& node = nodes_.at(peer);
     candidates[place] = {node.speed, static_cast<double>(node.memory_bytes), peer == self_};
     has_any = true;

@@ -1,4 +1,5 @@
-// The nodes that can be lent shards, and how many each should have, as one node sees them. The loop's; not thread-safe.
+// The nodes that can be lent shards, and how many each should have, as one node sees them. The loop's; not
+// thread-safe.
 //
 // A loan must not overtake the run itself, so a node owns nothing until it has answered a roll call:
 //
@@ -26,6 +27,7 @@ class ShardOwners {
 
   void set_roster(const Roster& roster) { roster_ = roster; }
   [[nodiscard]] bool has_roster() const { return roster_.has_value(); }
+  [[nodiscard]] const net::Peer& root() const { return roster_ ? roster_->root() : self_; }
   void on_roll_call(const net::Peer& from);
   // Throws Error.
   void on_present(const net::Peer& peer, ByteReader& in);

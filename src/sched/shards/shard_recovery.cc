@@ -2,10 +2,11 @@
 //
 // Note [Posting again]
 // A target without its mail could fetch its pieces from the sources' outboxes, but each source would then
-// hold all that it had sent. So it first has the sources run again, as another round of the same exchange.
-// Those rounds are a lazy list at the maker, so all the targets that need one share it. Mail that has come
-// before is dropped as it arrives. If an owner has been lost, the sources post only what that node had
-// received or sent.
+// hold all that it had sent. So it first has the sources run again, as another round of the same exchange. It
+// lends that request to the exchange's maker, or after a restore to the root, which runs one such round for
+// all that ask. Mail that has come before is dropped as it arrives. If an owner has been lost, the sources
+// post only what that node had received or sent. The round is no thunk that targets share, since it might
+// then be evaluated ahead.
 //
 // A lost shard's recipe is evaluated by its lender. It only lends the same work to the shard's new owner, and
 // says which node has the spare. So no node takes on all the shards of a lost one.
@@ -15,55 +16,107 @@
 
 namespace lazuli::sched {
 
+namespace {
+
+using table::Asker;
 using table::Fate;
 
-Fate ShardCourier::fate(const table::Claim& claim, table::Role role) {
-  if (!may_spread()) return Fate::kHere;
-  const std::shared_ptr<OpenExchange> exchange = find(claim.exchange);
-  if (role == table::Role::kAgain)
-    return exchange && !exchange->lost.empty() ? Fate::kPostAgain : Fate::kHere;
-  const net::Peer owner = exchange ? exchange->plan->share_of(claim.zone).owner : self_;
-  const bool is_lost = exchange && exchange->lost.contains(owner);
-  if (role != table::Role::kTargets)
-    return is_lost && exchange->plan->maker() == self_ ? Fate::kElsewhere : Fate::kHere;
+// A request that comes so soon after a round was made before that had ended.
+constexpr Duration kRest = 900ms;
+// The task that runs a round may be dropped.
+constexpr Duration kLeastLongestRound = 10s;
+constexpr size_t kMostMendings = 64;
 
+}  // namespace
+
+Fate ShardCourier::fate(const table::Claim& claim, Asker asker) {
+  if (!may_spread()) return Fate::kHere;
+  const std::shared_ptr<const OpenExchange> exchange = find(claim.exchange);
+  switch (asker) {
+    case Asker::kSource:
+      return exchange && exchange->plan->maker() == self_ &&
+                     exchange->lost.contains(exchange->plan->share_of(claim.zone).owner)
+                 ? Fate::kElsewhere
+                 : Fate::kHere;
+    case Asker::kTarget:
+      return fate_of_target(claim, exchange.get());
+    case Asker::kMaker:
+      return exchange && !exchange->lost.empty() ? Fate::kPostAgain : Fate::kHere;
+    case Asker::kMender:
+      return fate_of_mender(claim.exchange, exchange.get());
+    case Asker::kMended:
+      break;
+  }
+  const std::scoped_lock lock(mutex_);
+  mendings_[claim.exchange] = {.has_ended = true, .until = clock_.read({}) + kRest};
+  tell_loop();
+  return Fate::kHere;
+}
+
+Fate ShardCourier::fate_of_target(const table::Claim& claim, const OpenExchange* exchange) {
   const std::optional<size_t> arrived = machine_.tables().mailbox().count(claim);
   if (arrived >= claim.blocks) return Fate::kHere;
-  if (owner != self_) return is_lost ? Fate::kPostAgain : Fate::kElsewhere;
-  if (!exchange && spares_.has_tip(claim.exchange, claim.zone)) return Fate::kHere;
-  if (!exchange && spares_.has_lease(claim.exchange)) return Fate::kElsewhere;
+  if (exchange != nullptr) {
+    const net::Peer& owner = exchange->plan->share_of(claim.zone).owner;
+    if (owner != self_) return exchange->lost.contains(owner) ? Fate::kPostAgain : Fate::kElsewhere;
+  } else if (spares_.has_tip(claim.exchange, claim.zone)) {
+    return Fate::kHere;
+  } else if (spares_.has_lease(claim.exchange)) {
+    return Fate::kElsewhere;
+  }
   spdlog::debug("exchange {:x}: zone {} has given up at {} of its {} pieces", claim.exchange,
                 claim.zone.number, arrived.value_or(0), claim.blocks);
   // Mail that had no room would have none again.
   return arrived ? Fate::kPostAgain : Fate::kHere;
 }
 
-Value ShardCourier::reroute(Value thunk, const table::Claim& claim, table::Role role) {
+Fate ShardCourier::fate_of_mender(uint64_t number, const OpenExchange* exchange) {
+  constexpr int kRoundsOfPatience = 4;
+  const Time now = clock_.read({});
+  const std::scoped_lock lock(mutex_);
+  if (mendings_.size() > kMostMendings)
+    std::erase_if(mendings_, [&](const auto& each) { return each.second.until < now; });
+  Mending& last = mendings_[number];
+  const bool has_new_loss = last.has_ended && exchange != nullptr && !exchange->lost.empty();
+  if (now < last.until && !has_new_loss) return Fate::kHere;
+  const Duration took = exchange == nullptr ? Duration{} : now - exchange->opened_at;
+  last = {.until = now + std::max(kLeastLongestRound, kRoundsOfPatience * took)};
+  return Fate::kPostAgain;
+}
+
+Value ShardCourier::reroute(Value thunk, const table::Claim& claim, Asker asker) {
   const Rank rank = rank_of_caller();
   const std::scoped_lock lock(mutex_);
-  strays_.push_back({{machine_.heap(), thunk}, make_wait(), claim, role, rank});
+  strays_.push_back({{machine_.heap(), thunk}, make_wait(), claim, asker, rank});
   tell_loop();
   return strays_.back().wait.get();
 }
 
+net::Peer ShardCourier::destination_of(const Stray& stray, const OpenExchange* exchange) {
+  if (stray.asker == Asker::kMender) return exchange != nullptr ? exchange->plan->maker() : owners_.root();
+  const table::Zone zone = stray.claim.zone;
+  if (exchange != nullptr && !exchange->lost.contains(exchange->plan->share_of(zone).owner))
+    return exchange->plan->share_of(zone).owner;
+  const size_t shards = size_t{1} << zone.depth();
+  return owners_.assign(shards)[zone.number - shards];
+}
+
 void ShardCourier::send_on(const Stray& stray) {
   const auto& [number, zone, blocks] = stray.claim;
-  const std::shared_ptr<OpenExchange> exchange = find(number);
-  const size_t shards = size_t{1} << zone.depth();
-  const bool goes_by_plan = exchange && !exchange->lost.contains(exchange->plan->share_of(zone).owner);
-  const net::Peer owner =
-      goes_by_plan ? exchange->plan->share_of(zone).owner : owners_.assign(shards)[zone.number - shards];
+  const std::shared_ptr<const OpenExchange> exchange = find(number);
+  const net::Peer to = destination_of(stray, exchange.get());
   const Value thunk = follow(stray.thunk.get());
-  spdlog::debug("exchange {:x}: zone {} goes on to {}", number, zone.number, owner.address.str());
-  if (owner == self_ || !SparkQueue::is_waiting(thunk))
+  if (to == self_ || !SparkQueue::is_waiting(thunk))
     return machine_.resolve(stray.wait.get(), table::kNotYet);
 
-  if (const std::optional<std::string> tip = spares_.tip_for(number, zone, owners_))
-    links_.send_about_shards(owner, *tip, net::Priority::kUrgent);
-  ByteWriter out = begin_assign(stray.role, stray.rank, number, exchange ? exchange->plan.get() : nullptr);
-  out.raw(spares_.lend(number, {&thunk, 1}, owner));
-  links_.send_about_shards(owner, out.take(), net::Priority::kUrgent);
-  ++counters_.shards_sent_on;
+  const bool is_shard = stray.asker != Asker::kMender;
+  if (const std::optional<std::string> tip = is_shard ? spares_.tip_for(number, zone, owners_) : std::nullopt)
+    links_.send_about_shards(to, *tip, net::Priority::kUrgent);
+  ByteWriter out = begin_assign(stray.asker == Asker::kSource ? table::Role::kSources : table::Role::kTargets,
+                                stray.rank, number, exchange && is_shard ? exchange->plan.get() : nullptr);
+  out.raw(spares_.lend(number, {&thunk, 1}, to));
+  links_.send_about_shards(to, out.take(), net::Priority::kUrgent);
+  counters_.shards_sent_on += is_shard ? 1 : 0;
   machine_.resolve(stray.wait.get(), table::kPlaced);
 }
 
