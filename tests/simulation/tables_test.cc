@@ -1,4 +1,5 @@
 // What tables cost beside other work and after a death, in virtual time.
+#include "policy/referee.h"
 #include "sched/shards/letters.h"
 #include "simulation/targets.h"
 #include "simulation/trial.h"
@@ -77,6 +78,85 @@ TEST(Tables, EvenOneWhoseSpareWasStillOnItsWay) {
     cluster.network().set_tap(nullptr);
   };
   EXPECT_EQ(restarts_of_regroups(1, strike), 0);
+}
+
+// The 15-puzzle on four nodes. `strike` comes once so many megabytes of mail and spares have passed, of
+// about 100.
+store::Stats puzzle_struck_at(size_t megabytes, Duration snapshot_interval,
+                              const std::function<void(Cluster&)>& strike) {
+  spdlog::set_level(spdlog::level::off);
+  const ScopedSwitch no_race(policy::kRace, false);
+  const ScopedSwitch no_retreat(policy::kRetreat, false);
+  static const Program kProgram = program_at("bench/tables/puzzle/Main.hs", {"21", "undirected"});
+  Cluster cluster(1,
+                  {.nodes = 4,
+                   .settings = {.snapshots = {.interval = snapshot_interval}, .safe_points_per_run = 20000},
+                   .slice = 200us},
+                  kProgram);
+  size_t bytes = 0;
+  cluster.network().set_tap([&](const net::Address&, net::Message& message) {
+    for (const auto kind : {sched::ShardMessage::kLetter, sched::ShardMessage::kSpare})
+      if (message.bytes.starts_with(sched::Letters::begin(kind, {}, 0))) bytes += message.bytes.size();
+  });
+  cluster.submit();
+  cluster.run_until_answered(kNever, [&] { return bytes >= megabytes << 20; });
+  EXPECT_GE(bytes, megabytes << 20);
+  strike(cluster);
+  EXPECT_TRUE(cluster.run_until_answered(cluster.network().now() + 1h));
+  EXPECT_TRUE(cluster.answer().output.ends_with(",859744,1637383,3098270]\n"));
+  return cluster.status().stats();
+}
+
+TEST(Tables, ADeathInAnyPartOfALevelRepeatsOnlyThatNodesMail) {
+  const auto bytes_posted = [](const store::Stats& stats) {
+    return store::counter(stats, "table_bytes_sent");
+  };
+  const double clean_bytes = bytes_posted(puzzle_struck_at(1, 1h, [](Cluster&) {}));
+  for (const size_t megabytes : {45, 61, 80}) {
+    SCOPED_TRACE(megabytes);
+    const store::Stats stats = puzzle_struck_at(megabytes, 1h, [](Cluster& cluster) {
+      cluster.network().crash(cluster.address((cluster.root().value_or(0) + 1) % 4));
+    });
+    EXPECT_EQ(later_runs(stats), 0);
+    EXPECT_GT(store::counter(stats, "table_rounds_repeated"), 0);
+    EXPECT_GT(store::counter(stats, "table_shards_sent_on"), 0);
+    EXPECT_LT(bytes_posted(stats), 1.4 * clean_bytes);
+    EXPECT_LT(stats.graph_bytes_sent(), clean_bytes / 10);
+  }
+}
+
+TEST(Tables, ALevelThatASnapshotHasCutIsPostedAgain) {
+  const store::Stats stats = puzzle_struck_at(30, 5ms, [](Cluster& cluster) {
+    const uint64_t snapshots = cluster.snapshots();
+    cluster.run_until_answered(kNever, [&] { return cluster.snapshots() > snapshots; });
+    cluster.network().crash(cluster.address(cluster.root().value_or(0)));
+  });
+  EXPECT_EQ(store::counter(stats, "rollbacks"), 1);
+  EXPECT_GT(store::counter(stats, "table_rounds_repeated"), 0);
+  EXPECT_LE(store::counter(stats, "table_rounds_repeated"), 2);
+}
+
+TEST(Tables, ASlowNodeDoesNotSlowASearch) {
+  spdlog::set_level(spdlog::level::off);
+  const ScopedSwitch no_race(policy::kRace, false);
+  const ScopedSwitch no_retreat(policy::kRetreat, false);
+  const Program program = program_at("bench/tables/visited/Main.hs", {"5", "1"});
+  const auto time_on = [&](size_t nodes) {
+    Cluster cluster(1,
+                    {.nodes = nodes,
+                     .settings = {.snapshots = {.interval = 1h}, .safe_points_per_run = 20000},
+                     .slice = 500us},
+                    program);
+    cluster.submit();
+    cluster.run_until_answered(kNever, [&] { return cluster.root().has_value(); });
+    if (nodes == 4) cluster.node((cluster.root().value_or(0) + 1) % 4)->slow_down(6);
+    const Time start = cluster.network().now();
+    EXPECT_TRUE(cluster.run_until_answered(start + 1h));
+    EXPECT_EQ(cluster.answer().output, "(9372001,83)\n");
+    return seconds(cluster.network().now() - start);
+  };
+  aim_below("time with a fourth node of a sixth of the speed, over that without", time_on(4) / time_on(3),
+            1.25);
 }
 
 }  // namespace
