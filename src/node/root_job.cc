@@ -58,10 +58,11 @@ wire::Spec make_spec(const store::RootOrder& order, const code::Executable& exec
 }
 
 // A later run replaces an earlier one wherever that still runs, and may need any node's memory or files.
-sched::Roster first_roster(const Context& context, const store::RootOrder& order) {
+sched::Roster first_roster(const Context& context, const store::RootOrder& order, Time now) {
   const bool is_first = order.earlier_starts() == 0 && !order.resumes();
-  return {context.transport.self(), context.members,
-          is_first ? context.settings.waves.first_nodes : SIZE_MAX};
+  if (is_first) return {context.transport.self(), context.members, context.settings.waves.first_nodes};
+  return {context.transport.self(),
+          sched::Members(Quarantine(order.lessons(), now).admit(context.members.all(), now))};
 }
 
 // Sparks can need more memory than the program does, even those that have ended, and so can the attempts of a
@@ -80,7 +81,7 @@ bool ask_for_leaner_run(const wire::Spec& spec, wire::Tally& tally) {
 
 RootJob::RootJob(const Context& context, RunId run, const store::RootOrder& order,
                  std::shared_ptr<const code::Executable> executable, Time now)
-    : Job(context, run, make_spec(order, *executable), first_roster(context, order), now),
+    : Job(context, run, make_spec(order, *executable), first_roster(context, order, now), now),
       job_(Hash::from_bytes(order.job())),
       shared_executable_(std::move(executable)),
       largest_node_bytes_(order.largest_node_bytes()),
@@ -93,6 +94,8 @@ RootJob::RootJob(const Context& context, RunId run, const store::RootOrder& orde
       last_pulse_(now),
       pulse_interval_(kFirstPulse),
       lost_workers_(order.rollbacks(), order.earlier_starts()),
+      quarantine_(order.lessons(), now),
+      next_release_(quarantine_.next_release(now)),
       director_(context, order, mutable_spec(), tree(), gathering()),
       race_(context, run, order, spec(), tree()) {
   context.blocks.open(run, job_, split_hashes(spec().blocks()), 0, {});
@@ -130,12 +133,19 @@ Time RootJob::serve(Time& now) {
 
 Time RootJob::direct_snapshots(Time now) {
   if (tree().state() != JobTree::State::kRunning || is_over()) return kNever;
-  const Time next = std::min(director_.step(now, is_running()), parted_by_);
+  const Time next = std::min({director_.step(now, is_running()), parted_by_, next_release_});
+  if (next_release_ != kNever && (now >= next_release_ || director_.lacks_room())) {
+    if (director_.lacks_room()) quarantine_.lift();
+    next_release_ = quarantine_.next_release(now);
+    on_members(context().members.all(), now);
+    return now;
+  }
   if (passed_limit_ && (now >= parted_by_ || director_.parting_patience(now) == Duration{})) {
     on_ending({}, now);
     return now;
   }
   if (director_.should_end()) {
+    quarantine_.blame(director_.lost_nodes(), tree().roster().present(), now);
     const std::string reason = director_.reason_to_end();
     if (!reason.empty()) spdlog::warn("job {} ends a run, as {}", job_.hex(), reason);
     on_ending({Ending::Kind::kLost, reason}, now);
@@ -281,7 +291,7 @@ void RootJob::on_result_room(Time now) {
 
 void RootJob::on_members(std::span<const net::Peer> members, Time now) {
   count_members(members.size());
-  tree().update_roster(members);
+  tree().update_roster(quarantine_.admit(members, now));
   pulse_interval_ = kNewsInterval;
   follow_roster({}, now);
 }
@@ -321,6 +331,7 @@ void RootJob::end_run(Time now) {
 
 void RootJob::on_tree_ended(Time now) {
   Job::on_tree_ended(now);
+  if (ending_ && ending_->kind == Ending::Kind::kOutOfMemory) quarantine_.lift();
   const bool is_hindered =
       ending_ && ending_->kind == Ending::Kind::kOutOfMemory && director_.excuse_want_of_room(now);
   wire::Tally tally = total(now);
@@ -481,6 +492,7 @@ wire::Tally RootJob::total(Time now) {
   race_.describe(*tally.mutable_stats());
   explain_losses(*tally.mutable_stats());
   director_.describe(*tally.mutable_stats(), *tally.mutable_progress(), now);
+  quarantine_.describe(*tally.mutable_progress()->mutable_lessons(), now);
   if (was_refused_memory_) tally.mutable_progress()->set_is_root_slow(true);
   return tally;
 }

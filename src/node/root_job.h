@@ -9,6 +9,7 @@
 #include "code/executable.h"
 #include "node/job.h"
 #include "node/lost_workers.h"
+#include "node/quarantine.h"
 #include "node/race.h"
 #include "node/snapshots/director.h"
 #include "policy/forecast.h"
@@ -98,6 +99,8 @@ class RootJob : public Job {
   policy::Forecast forecast_;
   std::optional<Ending> ending_;
   LostWorkers lost_workers_;
+  Quarantine quarantine_;
+  Time next_release_;
   uint64_t most_commits_ =
       UINT64_MAX;  // Of snapshots. It then ends, for those workers' nodes to join the next.
   Director director_;

@@ -23,7 +23,7 @@ constexpr Duration kIntervalPerReplicaByte = 500ns;
 constexpr Duration kLongestInterval = 9min;
 constexpr size_t kMostUsefulThreads = 10;
 constexpr Duration kLeastRestoreTime = 250ms;
-constexpr Duration kLoadingPerByte = 4ns;
+constexpr Duration kLoadingPerByte = 2ns;
 
 // Deposits cannot fill the nodes quite evenly.
 constexpr double kDepositSlack = 1.0 / 8;

@@ -79,7 +79,7 @@ void Participant::on_order(const wire::Order& order, Time now) {
     case wire::Order::kJoin:
       is_joining_ = true;
       if (joiner_) host_.pause_for(now, [&] { joiner_->join_others(); });
-      if (is_crowded_) host_.pause_for(now, [&] { host_.on_all_loaded(); });
+      may_release_ = true;
       return;
     case wire::Order::kCut:
       return cut(order.cut(), now);
@@ -117,8 +117,8 @@ void Participant::begin(const wire::Begin& order, Time now) {
   host_.pause_for(now, [&] {
     try {
       run_.machine.cells().use_range(order.key_range());
-      is_crowded_ = order.crowded_share() > 0;
-      if (is_crowded_) host_.on_crowded(order.crowded_share());
+      is_held_ = order.crowded_share() > 0 || !parts_.empty();
+      if (order.crowded_share() > 0) host_.on_crowded(order.crowded_share());
       if (parts_.empty()) return;
       joiner_.emplace(run_.global_heap.innards(), std::move(hosts),
                       [this](const net::Peer& to, std::string bytes) {
@@ -202,6 +202,11 @@ size_t Participant::room_for_a_part() const {
 }
 
 Time Participant::serve(Time now) {
+  if (is_held_ && may_release_ && (!joiner_ || joiner_->is_done())) {
+    is_held_ = false;
+    host_.pause_for(now, [&] { host_.on_all_loaded(); });
+    return now;
+  }
   if (!writing_) return kNever;
   for (; untaken_pieces_ < kMostUntakenPieces; ++untaken_pieces_) {
     std::string bytes = writing_->take(kPieceBytes);

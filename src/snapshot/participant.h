@@ -29,10 +29,12 @@ class Participant {
     virtual void pause_for(Time& now, absl::FunctionRef<void()> work) = 0;
     // In that pause. It also passes on all the output so far, and says how much that is.
     virtual Extras extras(uint64_t& output_bytes) = 0;
-    // As in policy::Placement.
+    // After either of these no task runs until on_all_loaded(). Each would only wait for another part, and
+    // the node would begin all its sparks, which could then go nowhere else. `share` is as in
+    // policy::Placement.
     virtual void on_crowded(double share) = 0;
-    virtual void on_all_loaded() = 0;
     virtual void on_restored(std::string_view log) = 0;
+    virtual void on_all_loaded() = 0;
     // What is left of the parts must neither run nor be collected.
     virtual void on_cannot_restore() = 0;
     // On the graph's channel. They have their stamp.
@@ -71,7 +73,8 @@ class Participant {
   size_t stocked_bytes_ = 0;
   std::optional<graph::CrossingsJoiner> joiner_;
   bool is_joining_ = false;
-  bool is_crowded_ = false;
+  bool is_held_ = false;
+  bool may_release_ = false;
 
   std::unique_ptr<Writing> writing_;
   Duration paused_{};

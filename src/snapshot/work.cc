@@ -51,6 +51,8 @@ std::string write_work(machine::Machine& machine, sched::Scheduler& scheduler,
       out.varint(task->sparks_made);
       out.varint(task->ran_alone.count());
       out.varint(task->ran.load().count());
+      out.varint(task->grain ? task->grain->code : 0);
+      if (task->grain) out.varint(task->grain->depth_words);
       if (task->attempter == nullptr || !heap.has_task(task->attempter->id)) continue;
       attempts.byte(kAttempt);
       for (const uint64_t number :
@@ -103,6 +105,7 @@ void load_work(machine::Machine& machine, sched::Scheduler& scheduler, std::stri
       task.sparks_made = in.varint();
       task.ran_alone = Duration(in.varint());
       task.ran = Duration(in.varint());
+      if (const auto code = static_cast<uint32_t>(in.varint())) task.grain = {code, in.varint()};
       task.began_at = now;
       tasks.set_aside(task, sched::Aside::kNo);
     }

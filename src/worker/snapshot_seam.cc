@@ -69,7 +69,8 @@ void SnapshotSeam::on_restored(std::string_view log) {
   evaluation_->restored_bytes_ = heap.old_bytes();
   evaluation_->collections_at_restore_ = heap.statistics().major_collections;
   evaluation_->log_.append(log);
-  evaluation_->context_.crew.summon_all();
+  evaluation_->guard_.set_held(true);
+  evaluation_->may_run_ = false;
 }
 
 }  // namespace lazuli::worker

@@ -155,6 +155,37 @@ TEST(Deaths, ABrokenLinkIsNone) {
   EXPECT_THAT(trial.stats().log(), testing::Not(HasSubstr("because a node was lost")));
 }
 
+TEST(Pauses, OfOneNodeSendAJobBackEverMoreSeldom) {
+  const Program program = workload("share", {"rounds", "1", "8", "90"});
+  const double on_three = seconds(Trial(program, 3, 10ms).finish());
+  Trial trial(program, 4, 10ms);
+  trial.network().run_for(1s);
+  const net::Address victim = trial.address(other_node(trial));
+  int pauses = 0;
+  for (; !trial.run_until_answered(trial.network().now() + 2500ms); ++pauses) {
+    trial.network().pause(victim);
+    trial.network().run_for(2500ms);
+    trial.network().resume(victim);
+  }
+  EXPECT_LT(seconds(trial.finish()), 1.15 * on_three);
+  EXPECT_EQ(trial.answer(), program.evaluate());
+  ASSERT_GE(pauses, 15);
+  EXPECT_LE(rollbacks(trial), 3);
+}
+
+TEST(Pauses, ANodeThatHadOnlyOneWorksAgain) {
+  const Program program = workload("share", {"rounds", "1", "8", "60"});
+  Trial trial(program, 4, 10ms);
+  trial.network().run_for(5s);
+  const net::Address victim = trial.address(other_node(trial));
+  trial.network().pause(victim);
+  trial.network().run_for(3s);
+  trial.network().resume(victim);
+  trial.finish();
+  EXPECT_EQ(rollbacks(trial), 1);
+  EXPECT_EQ(trial.stats().nodes_used(), 4);
+}
+
 // Snapshots leave out mail, so the round is repeated.
 TEST(Notices, InTheMiddleOfATablesRoundCostLessThanThatRound) {
   const Program program = program_at("bench/tables/regroup/Main.hs", {"even", "20000", "5"});

@@ -262,6 +262,7 @@ Time Director::place(Time now) {
       placement = std::move(without);
     }
   }
+  lacks_room_ = !placement.fits || placement.wait > 1s;
   if (!placement.fits) {
     load_obstacle_ =
         make_obstacle(wire::Obstacle::OUT_OF_REACH, "the nodes have too little memory for its parts");

@@ -58,6 +58,10 @@ class Director {
   // For that reason, or since its snapshot could not be loaded.
   [[nodiscard]] bool should_end() const { return state_ >= State::kFailed; }
   [[nodiscard]] std::string reason_to_end() const;
+  // Those whose loss has ended it.
+  [[nodiscard]] std::span<const net::Peer> lost_nodes() const { return lost_nodes_; }
+  // It waits for more memory than the run's nodes have.
+  [[nodiscard]] bool lacks_room() const { return state_ == State::kPlacing && lacks_room_; }
   // The run has run out of memory. Returns whether that is a hindrance, as it had too few hosts.
   bool excuse_want_of_room(Time now);
 
@@ -156,6 +160,7 @@ class Director {
   Time missing_since_ = kNever;  // A host, though all nodes that are in touch have loaded.
   Time next_report_;             // While it is restoring.
   bool has_few_hosts_ = false;
+  bool lacks_room_ = false;
   size_t nodes_seen_ = 0;
   Time last_joined_;
   uint64_t probation_ = 0;  // In snapshots.
@@ -200,6 +205,7 @@ class Director {
   double spares_lost_ = 0;
   bool has_met_dead_end_ = false;
   std::string recalled_since_;
+  std::vector<net::Peer> lost_nodes_;
   uint32_t noticed_epoch_ = 0;  // The last that a leaving node has asked for.
   uint32_t settled_epoch_ = 0;  // As in wire::Cut.
   Duration leaving_stake_{};

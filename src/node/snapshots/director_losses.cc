@@ -93,6 +93,7 @@ void Director::weigh_losses(Time now) {
       if (!tree_.roster().is_present(tree_.roster().place_of(node).value_or(0)))
         lessons_.add_unfit_hosts(node.bytes());
     }
+    lost_nodes_ = loss.nodes;
     return recall("a node was lost, and a repair might have cost more");
   }
   if (loss.stake > Duration{}) departures_.count_loss(now);
