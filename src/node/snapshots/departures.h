@@ -27,6 +27,10 @@ class Departures {
   // Throws Error on a malformed one.
   void on_missing(const wire::Departure& news, Time now);
   void forget(const net::Peer& node);
+  // Once every host has loaded. A node also says that it has left a run that it has yet to hear of.
+  void forget_farewells() {
+    std::erase_if(missing_, [](const Missing& one) { return one.has_left; });
+  }
   // The nodes that have been lost together since the last call.
   std::optional<Loss> take_loss(const sched::Roster& roster, Time now);
   // When to call that again.

@@ -308,6 +308,7 @@ Time Director::load(Time now, bool is_running) {
   for (const std::string& host : loaded.hosts()) missing.erase(host);
   if (missing.empty()) {
     spdlog::debug("the snapshot has been loaded");
+    departures_.forget_farewells();
     state_ = State::kResting;
     announce(kLoadingEpoch);
     committed_cut_at_ = cut_at_ = rested_since_ = now;
