@@ -105,7 +105,7 @@ void Evaluation::count(wire::Tally& tally) {
   (*stats.mutable_more())["max_task_seconds"] = seconds(scheduler_.longest_task());
   const Time time = context_.clock.read(now_);
   (*stats.mutable_more())["max_kernel_call_seconds"] =
-      seconds(time - machine_.first_kernel_call().value_or(time));
+      seconds(time - std::min(time, machine_.first_kernel_call().value_or(kNever)));
   (*stats.mutable_more())["repeated_seconds"] = seconds(global_heap_.repeated_work());
   more("loans_cancelled", graph.loans_cancelled);
   more("detours", graph.detours);
