@@ -8,6 +8,7 @@
 namespace lazuli::blob {
 
 Words Stock::Frame::use(Expander& expander) {
+  if (!bytes && !extent) throw Error("a part of a snapshot lacks some of its data");
   std::string read(extent ? size : 0, 0);
   if (extent && !extent->read(read.data()))
     throw DiskFailure("the node's disk has damaged a part of a snapshot");
@@ -24,8 +25,22 @@ void Stock::Frame::drop() {
 void Stock::begin_file() {
   ++files_;
   head_.clear();
-  partial_.reset();
+  come_bytes_ = 0;
   last_ = nullptr;
+}
+
+Stock::Frame* Stock::admit(const FrameHead& head) {
+  if (sieve_ == Sieve::kOpaqueInUse) {
+    const auto found = by_id_.find(head.id);
+    if (found == by_id_.end()) return nullptr;
+    Frame& frame = *found->second;
+    return frame.uses > 0 && !frame.bytes && !frame.extent ? &frame : nullptr;
+  }
+  Frame& frame = frames_.emplace_back(nullptr, head.frame_bytes);
+  frame.id = head.id;
+  frame.file = kFirstRestoredFile + files_ - 1;
+  last_ = by_id_[head.id] = &frame;
+  return sieve_ == Sieve::kAll || !is_opaque(head.id) ? &frame : nullptr;
 }
 
 void Stock::add(std::string_view bytes, Disk* disk) {
@@ -34,25 +49,31 @@ void Stock::add(std::string_view bytes, Disk* disk) {
     bytes.remove_prefix(taken.size());
     return taken;
   };
+  const auto append = [&](std::string_view more) {
+    if (coming_ != nullptr) copy_to_pile(more, coming_->bytes.get() + come_bytes_);
+    come_bytes_ += more.size();
+  };
   for (FrameHead head; (head_ += take(sizeof head - head_.size())).size() == sizeof head; head_.clear()) {
     std::memcpy(&head, head_.data(), sizeof head);
     if (head.frame_bytes < sizeof head) return;
-    if (!partial_) {
-      // A frame that goes to the disk must not keep a block.
-      partial_ = disk == nullptr
-                     ? pile_.take(head.frame_bytes)
-                     : std::shared_ptr<char>(new char[head.frame_bytes], std::default_delete<char[]>());
-      partial_bytes_ = head_.copy(partial_.get(), sizeof head);
+    if (come_bytes_ == 0) {
+      coming_ = admit(head);
+      if (coming_ != nullptr) {
+        coming_->size = head.frame_bytes;
+        // A frame that goes to the disk must not keep a block.
+        coming_->bytes = disk == nullptr ? pile_.take(head.frame_bytes)
+                                         : std::shared_ptr<char>(new char[head.frame_bytes],
+                                                                 std::default_delete<char[]>());
+      }
+      append(head_);
     }
-    const std::string_view more = take(head.frame_bytes - partial_bytes_);
-    copy_to_pile(more, partial_.get() + std::exchange(partial_bytes_, partial_bytes_ + more.size()));
-    if (partial_bytes_ < head.frame_bytes) return;
-    Frame& frame = frames_.emplace_back(std::move(partial_), head.frame_bytes);
-    frame.id = head.id;
-    frame.file = kFirstRestoredFile + files_ - 1;
-    last_ = by_id_[head.id] = &frame;
-    if (disk != nullptr) frame.extent = disk->write({frame.bytes.get(), frame.size});
-    if (frame.extent) frame.bytes.reset();
+    append(take(head.frame_bytes - come_bytes_));
+    if (come_bytes_ < head.frame_bytes) return;
+    come_bytes_ = 0;
+    if (coming_ == nullptr) continue;
+    if (disk != nullptr) coming_->extent = disk->write({coming_->bytes.get(), coming_->size});
+    if (coming_->extent) coming_->bytes.reset();
+    if (!coming_->extent) bytes_ += coming_->size;
   }
 }
 

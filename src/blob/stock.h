@@ -28,13 +28,18 @@ class Stock {
     Words use(Expander& expander);
     void drop();
 
-    std::shared_ptr<char> bytes;
+    std::shared_ptr<char> bytes;  // Null if it has been left out.
     size_t size = 0;
     std::optional<Disk::Extent> extent;  // In their place.
     Id id{};
     uint32_t file = 0;
     std::atomic<size_t> uses = 0;
   };
+
+  // Which frames it keeps of those that come.
+  enum class Sieve : uint8_t { kAll, kAllButOpaque, kOpaqueInUse };
+  // The last is for files that come a second time.
+  void set_sieve(Sieve sieve) { sieve_ = sieve; }
 
   // The newest file must come last.
   void begin_file();
@@ -45,15 +50,23 @@ class Stock {
   Frame& last();
   Frame& find(const Id& id);
   void drop_unused();
+  // All that it has kept in memory, even if it has been dropped since.
+  [[nodiscard]] size_t bytes() const { return bytes_; }
   // Of all that has come, with the numbers of restored files.
   [[nodiscard]] Catalogue catalogue(const Key& key) const;
 
  private:
+  // Null if it is not to be kept.
+  Frame* admit(const FrameHead& head);
+
+  Sieve sieve_ = Sieve::kAll;
+  size_t bytes_ = 0;
   uint32_t files_ = 0;
   Pile pile_;
-  std::string head_;               // Of the frame that is coming.
-  std::shared_ptr<char> partial_;  // That frame, once its head is whole.
-  size_t partial_bytes_ = 0;
+  // These three are of the frame that is coming.
+  std::string head_;
+  size_t come_bytes_ = 0;  // Once its head is whole.
+  Frame* coming_ = nullptr;
   std::deque<Frame> frames_;
   absl::flat_hash_map<Id, Frame*> by_id_;
   Frame* last_ = nullptr;

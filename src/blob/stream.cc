@@ -26,8 +26,8 @@ void Output::write_new() {
   for_each_in_parallel<Tool>(numbers.size(), threads_, [&](size_t index, Tool& tool) {
     const size_t number = numbers[index];
     const auto& [first, fill] = *std::prev(fills_.upper_bound(number));
-    const Words words = fill(number - first, tool.buffer);
-    const Id id = ids_[number].emplace(catalogue_.key.id_of(words));
+    const auto [words, is_opaque] = fill(number - first, tool.buffer);
+    const Id id = ids_[number].emplace(with_opacity(catalogue_.key.id_of(words), is_opaque));
     std::unique_lock lock(catalogue_mutex_);
     if (!catalogue_.blobs.try_emplace(id).second) return;
     lock.unlock();
@@ -60,7 +60,7 @@ void Output::finish() {
   Scratch<uint64_t> words((names.view().size() + sections_.view().size()) / sizeof(uint64_t) + 1);
   std::ranges::copy(sections_.take(),
                     std::ranges::copy(names.view(), reinterpret_cast<char*>(words.data())).out);
-  sink_(Compressor().frame_of(words, catalogue_.key.id_of(words)));
+  sink_(Compressor().frame_of(words, with_opacity(catalogue_.key.id_of(words), false)));
 }
 
 Input::Input(Stock& stock, size_t threads) : threads_(threads) {
@@ -79,12 +79,12 @@ Input::Input(Stock& stock, size_t threads) : threads_(threads) {
 }
 
 Words Input::expand(size_t number, Expander& expander) {
-  if (number >= frames_.size()) throw Error("a part of a snapshot ends early");
+  if (number >= frames_.size() || frames_[number] == nullptr) throw Error("a part of a snapshot ends early");
   return check(frames_[number]->use(expander), frames_[number]->id);
 }
 
 Words Input::check(Words words, const Id& id) const {
-  if (key_.id_of(words) != id) throw Error("a part of a snapshot is damaged");
+  if (with_opacity(key_.id_of(words), is_opaque(id)) != id) throw Error("a part of a snapshot is damaged");
   return words;
 }
 
@@ -104,6 +104,11 @@ Words Input::read_ahead(size_t frames, bool is_needed_again) {
   const Words words = expand(index, expander_);
   if (!is_needed_again) frames_[index] = nullptr;
   return words;
+}
+
+void Input::drop_ahead(size_t frames) {
+  Stock::Frame* frame = std::exchange(frames_.at(frames_read_ + frames), nullptr);
+  if (frame != nullptr && --frame->uses == 0) frame->drop();
 }
 
 void Input::finish() const {

@@ -23,9 +23,13 @@ inline constexpr size_t kFrameWords = size_t{32} << 10;
 
 class Output {
  public:
-  // Gives a blob's words, which it may have put in the buffer. It is called from any
+  struct Filled {
+    Words words;
+    bool is_opaque = false;
+  };
+  // Gives a blob, which it may have put in the buffer. It is called from any
   // thread, and perhaps twice.
-  using Fill = std::function<Words(size_t number, Scratch<uint64_t>& buffer)>;
+  using Fill = std::function<Filled(size_t number, Scratch<uint64_t>& buffer)>;
 
   // It brings the catalogue up to date.
   Output(Sink sink, Catalogue& catalogue, uint32_t file, size_t threads)
@@ -69,6 +73,12 @@ class Input {
   Words read_frame();
   // The frame that is so many after the next. Unless `is_needed_again`, read_frames() then passes it over.
   Words read_ahead(size_t frames, bool is_needed_again);
+  // These two are for one that is not needed. read_frames() passes it over.
+  void drop_ahead(size_t frames);
+  void drop_frame() {
+    drop_ahead(0);
+    ++frames_read_;
+  }
   // Checks that nothing is left.
   void finish() const;
 

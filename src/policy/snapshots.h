@@ -34,6 +34,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "policy/annexes.h"
 #include "policy/losses.h"
 
 namespace lazuli::policy {
@@ -93,6 +94,7 @@ constexpr uint64_t most_loaded_bytes(uint64_t limit_bytes) { return limit_bytes 
 
 struct Placement {
   std::vector<size_t> hosts;  // The node of each part. The first is the root's, and goes to node 0.
+  std::vector<Annex> annexes;
   bool fits = true;
   // Unless it is 0, the nodes will be so full that each must take deposits up to this part of its limit.
   double crowded_share = 0;

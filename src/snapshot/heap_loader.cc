@@ -14,15 +14,49 @@
 #include "snapshot/overflow.h"
 
 namespace lazuli::snapshot {
-namespace {
 
-class HeapLoader {
+class HeapLoader::Work {
  public:
-  HeapLoader(machine::Machine& machine, blob::Input& in) : machine_(machine), in_(in) {}
-
-  LoadedHeap load(bool spills) {
+  Work(machine::Machine& machine, blob::Input& in, bool spills, Split split)
+      : machine_(machine), in_(in), dealer_(machine, std::move(split)) {
     read_index(ByteReader(in_.read_sized()));
-    const std::vector<FramePlan> frames = plan_frames(sizes_);
+    frames_ = plan_frames(sizes_);
+    if (!spills) return;
+    Overflow& overflow = overflow_.emplace(machine_, sizes_, frames_, in_, dealer_);
+    for_each_root([&](uint64_t bits) { overflow.hold(bits); });
+    overflow.survey();
+  }
+
+  LoadedHeap load() {
+    dealer_.is_host() ? load_all() : load_lots();
+    loaded_.shared_lots = dealer_.take_shared();
+    return std::move(loaded_);
+  }
+
+ private:
+  // Of one tract's small objects.
+  struct Findings {
+    blob::Id blob{};
+    Outlook outlook;
+    std::array<uint16_t, kTractSlabs> last_words{};  // Of each slab's last one.
+    std::optional<PlainTract> plain;
+  };
+
+  void load_lots() {
+    Overflow& overflow = overflow_.value();
+    for (size_t number = 0; number < frames_.size(); ++number) {
+      if (overflow.wants(frames_[number])) overflow.take(number);
+      check_room(0);
+    }
+    overflow.take_arrays();
+    overflow.take_lots();
+    check_room(0);
+  }
+
+  void load_all() {
+    const std::span<const FramePlan> frames = frames_;
+    const bool spills = overflow_.has_value();
+    for (Value& stand_in : loaded_.stand_ins) stand_in = make_stand_in(machine_);
     slabs_.resize(2 * sizes_.size());
     loaded_.recollection.tracts.resize(sizes_.size() / kTractSlabs);
     size_t words = 0;
@@ -30,7 +64,6 @@ class HeapLoader {
     is_roomy_ = heap_.old_bytes() + words * sizeof(uint64_t) < heap_.limit_bytes() / 3;
     for (size_t slab = 0; !spills && slab + kTractSlabs <= sizes_.size(); slab += kTractSlabs)
       try_own_chunk(slab);
-    if (spills) survey(frames);
     for (size_t number = 0; number < frames.size(); ++number) make_room_for(frames[number], number);
     if (overflow_) overflow_->take_arrays();
     check_room(0);
@@ -56,17 +89,7 @@ class HeapLoader {
     for (Value* field : young_fields_) heap_.write(*field, *field);
     read_spilled();
     if (words * sizeof(uint64_t) <= loaded_.recollection.most_bytes) remember_tracts();
-    return std::move(loaded_);
   }
-
- private:
-  // Of one tract's small objects.
-  struct Findings {
-    blob::Id blob{};
-    Outlook outlook;
-    std::array<uint16_t, kTractSlabs> last_words{};  // Of each slab's last one.
-    std::optional<PlainTract> plain;
-  };
 
   void check_room(size_t words) {
     const size_t bytes = heap_.old_bytes() + machine_.bales().held_bytes() + words * sizeof(uint64_t);
@@ -84,10 +107,6 @@ class HeapLoader {
       size.is_bytes = large % 2 == 1;
     }
     loaded_.stand_ins.resize(index.varint());
-    for (Value& stand_in : loaded_.stand_ins) {
-      stand_in = machine_.make_remote(0, 1, machine::RemoteKind::StandIn);
-      stand_in.raw(0) = 0;  // No placeholder's id.
-    }
     read_tasks(index);
     cells_.last_let_go = static_cast<int64_t>(index.varint());
     for (size_t count = index.count(); count > 0; --count)
@@ -109,12 +128,6 @@ class HeapLoader {
   static Words checked(const FramePlan& frame, Words words) {
     if (words.size() != frame.words) throw Error("a part of a snapshot is malformed");
     return words;
-  }
-
-  void survey(std::span<const FramePlan> frames) {
-    Overflow& overflow = overflow_.emplace(machine_, sizes_, frames, in_);
-    for_each_root([&](uint64_t bits) { overflow.hold(bits); });
-    overflow.survey();
   }
 
   // There each object starts in its former granule, so the tract gives the same blobs again. A sparse one is
@@ -190,7 +203,12 @@ class HeapLoader {
   void read_spilled() {
     machine_.bales().adopt(bale_entries_);
     std::ranges::sort(receipts_, {}, [](Value receipt) { return receipt.raw(0); });
-    for (const Value receipt : receipts_) {
+    for (size_t index = 0; const Value receipt : receipts_) {
+      if (const uint64_t name = overflow_ ? overflow_->name_of_lot(index++) : 0; !dealer_.is_own(name)) {
+        in_.drop_frame();
+        machine_.resolve(receipt, dealer_.leave(name));
+        continue;
+      }
       const blob::Id id = in_.id_ahead(0);
       ByteReader lot(blob::bytes_of(in_.read_frame()));
       machine_.bales().cellar().store(lot.raw(lot.word()), receipt);
@@ -295,9 +313,11 @@ class HeapLoader {
   machine::Machine& machine_;
   heap::Heap& heap_ = machine_.heap();
   blob::Input& in_;
+  LotDealer dealer_;
   std::mutex mutex_;  // For what the threads find.
   std::vector<Value*> young_fields_;
   std::vector<SlabSize> sizes_;
+  std::vector<FramePlan> frames_;
   bool is_roomy_ = false;
   std::vector<std::span<uint64_t>> slabs_;  // The small objects of each, and then its large one.
   std::optional<Overflow> overflow_;        // It has what those lack.
@@ -309,11 +329,17 @@ class HeapLoader {
   LoadedHeap loaded_;
 };
 
-}  // namespace
+HeapLoader::HeapLoader(machine::Machine& machine, blob::Input& in, bool spills, Split split) try
+    : work_(std::make_unique<Work>(machine, in, spills, std::move(split))) {
+} catch (const std::out_of_range&) {
+  throw Error("a part of a snapshot is malformed");
+}
 
-LoadedHeap load_heap(machine::Machine& machine, blob::Input& in, bool spills) {
+HeapLoader::~HeapLoader() = default;
+
+LoadedHeap HeapLoader::load() {
   try {
-    return HeapLoader(machine, in).load(spills);
+    return work_->load();
   } catch (const std::out_of_range&) {
     throw Error("a part of a snapshot is malformed");
   }

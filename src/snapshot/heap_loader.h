@@ -3,10 +3,12 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "blob/stream.h"
 #include "machine/machine.h"
+#include "snapshot/lot_dealer.h"
 #include "snapshot/recollection.h"
 
 namespace lazuli::snapshot {
@@ -19,10 +21,23 @@ struct LoadedHeap {
   std::map<machine::TaskId, machine::TaskId> tasks;  // From the old id. They are weak.
   // With the catalogue of its files, this lets the next part build on those.
   Recollection recollection;
+  std::vector<LotDealer::Lot> shared_lots;  // An annex has nothing else.
 };
 
-// With the evaluators stopped. It never collects. If it throws Error, the machine must not run again.
-// For `spills`, see Note [Overflow].
-LoadedHeap load_heap(machine::Machine& machine, blob::Input& in, bool spills);
+class HeapLoader {
+ public:
+  // It does not touch the heap, and needs no opaque frame. For `spills`, see Note [Overflow]. A split needs
+  // that. Throws Error.
+  HeapLoader(machine::Machine& machine, blob::Input& in, bool spills, Split split = {});
+  ~HeapLoader();
+
+  // Once, with the evaluators stopped. It never collects. If it throws Error, the machine must not run again.
+  // An annex must then make a major collection before anything else looks at its bales.
+  LoadedHeap load();
+
+ private:
+  class Work;
+  std::unique_ptr<Work> work_;
+};
 
 }  // namespace lazuli::snapshot

@@ -153,7 +153,9 @@ size_t HeapWriter::write(blob::Output& out) {
   size_t loose_bytes = 0;
   for (size_t number = first_lot; const uint64_t lot : lots_) {
     last_.lots.emplace(lot, out.id(number++));
-    loose_bytes += machine_.bales().cellar().numbered(lot)->loose().size();
+    const machine::Cellar::Lot& kept = *machine_.bales().cellar().numbered(lot);
+    loose_bytes += kept.loose().size();
+    spilled_bytes_ += kept.weight_bytes() - std::min(kept.weight_bytes(), kept.loose().size());
   }
   return words * sizeof(uint64_t) + loose_bytes;
 }
@@ -214,7 +216,7 @@ size_t HeapWriter::write_lots(blob::Output& out) {
         buffer[words - 1] = 0;
         if (!lot.read(reinterpret_cast<char*>(&buffer[1])))
           throw Error("its disk has damaged what it had spilled");
-        return Words(buffer).first(words);
+        return blob::Output::Filled{Words(buffer).first(words), /*is_opaque=*/true};
       });
   for (size_t index = 0; index < lots_.size(); ++index) {
     if (const auto known = last_.lots.find(lots_[index]); known != last_.lots.end())
@@ -237,22 +239,22 @@ void HeapWriter::write_tasks(ByteWriter& out) {
   }
 }
 
-Words HeapWriter::fill_small(const Tract& tract, uint64_t* buffer) {
+blob::Output::Filled HeapWriter::fill_small(const Tract& tract, uint64_t* buffer) {
   uint64_t* to = buffer;
   Outlook outlook;
   for (const Slab& slab : tract.slabs()) to = write_small(slab, to, outlook);
   plain_[tract.number()] = describe(tract, std::move(outlook), last_.catalogue.key);
-  return {buffer, to};
+  return {{buffer, to}};
 }
 
-Words HeapWriter::fill_large(const FramePlan& frame, uint64_t* buffer) const {
+blob::Output::Filled HeapWriter::fill_large(const FramePlan& frame, uint64_t* buffer) const {
   uint64_t* to = buffer;
   const Words object = slabs_.numbered(frame.slab / kTractSlabs)->slabs()[frame.slab % kTractSlabs].large();
   const Words words = object.subspan(*frame.offset, frame.words);
   const Header header = Header{object[0]}.unmarked();
-  if (header.kind() == Kind::Bytes) return words;
+  if (header.kind() == Kind::Bytes) return {words, /*is_opaque=*/true};
   for (const uint64_t& word : words) *to++ = &word == object.data() ? header.bits : encode({word});
-  return {buffer, to};
+  return {{buffer, to}};
 }
 
 uint64_t* HeapWriter::write_small(const Slab& slab, uint64_t* first, Outlook& outlook) const {

@@ -44,6 +44,8 @@ class HeapWriter {
   // After the last trace(). It finishes the output. Returns the bytes that the objects and stacks take in
   // memory.
   size_t write(blob::Output& out);
+  // After that: what its lots weigh beyond those.
+  [[nodiscard]] size_t spilled_bytes() const { return spilled_bytes_; }
 
  private:
   [[nodiscard]] Value settle(Value value) const;
@@ -60,8 +62,8 @@ class HeapWriter {
   // These two return the number of their first blob.
   size_t write_frames(blob::Output& out, std::span<const FramePlan> frames);
   size_t write_lots(blob::Output& out);
-  Words fill_small(const Tract& tract, uint64_t* buffer);
-  Words fill_large(const FramePlan& frame, uint64_t* buffer) const;
+  blob::Output::Filled fill_small(const Tract& tract, uint64_t* buffer);
+  blob::Output::Filled fill_large(const FramePlan& frame, uint64_t* buffer) const;
   // Returns where it has got to.
   uint64_t* write_small(const Slab& slab, uint64_t* first, Outlook& outlook) const;
 
@@ -79,6 +81,7 @@ class HeapWriter {
   absl::flat_hash_map<uint64_t, uint64_t> remote_numbers_;
   std::vector<Value> remotes_;
   bool has_loss_ = false;
+  size_t spilled_bytes_ = 0;
   std::vector<uint64_t> lots_;  // Of the cellar, by number.
   std::map<machine::TaskId, machine::SavedTask> tasks_;
   machine::Cells::Saved cells_;

@@ -22,8 +22,13 @@ Words fields_of(Words object) { return object.subspan(1, Header{object[0]}.point
 }  // namespace
 
 Overflow::Overflow(machine::Machine& machine, std::span<const SlabSize> sizes,
-                   std::span<const FramePlan> frames, blob::Input& in)
-    : heap_(machine.heap()), bales_(machine.bales()), sizes_(sizes), frames_(frames), in_(in) {
+                   std::span<const FramePlan> frames, blob::Input& in, LotDealer& dealer)
+    : heap_(machine.heap()),
+      bales_(machine.bales()),
+      sizes_(sizes),
+      frames_(frames),
+      in_(in),
+      dealer_(dealer) {
   for (const SlabSize& size : sizes) {
     const std::vector<bool> none(size.small_words + 1);
     slabs_.push_back({none, none});
@@ -63,17 +68,56 @@ void Overflow::survey() {
   for (const bool is_large : {false, true}) {
     for (size_t number = 0; number < frames_.size(); ++number) {
       const FramePlan& frame = frames_[number];
-      if (frame.offset.has_value() != is_large) continue;
+      if (frame.offset.has_value() != is_large || (is_large && sizes_[frame.slab].is_bytes)) continue;
       const Words words = in_.read_ahead(number, /*is_needed_again=*/true);
       if (words.size() != frame.words) throw Error("a part of a snapshot is malformed");
       is_large ? survey_large(number, words) : survey_small(frame, words);
     }
   }
+  deal();
+}
+
+// A frame's bale or Bytes is named by its number, or that of its first.
+void Overflow::deal() {
+  std::vector<bool> goes_along(cuts_.size());
+  for (size_t number = 0; number < frames_.size(); ++number) {
+    const FramePlan& frame = frames_[number];
+    const SlabSize& size = sizes_[frame.slab];
+    if (!frame.offset && wants(frame)) {
+      size_t words = frame.words;
+      for (const size_t cut : cuts_of_tracts_[frame.slab]) {
+        words += cuts_[cut].slice.end - cuts_[cut].slice.begin;
+        goes_along[cut] = true;
+      }
+      dealer_.deal(number, words * kWordBytes);
+    }
+    if (!frame.offset || !size.is_bytes) continue;
+    if (frame.offset == 0 && wants(frame)) dealer_.deal(number, size.large_words * kWordBytes);
+    if (!dealer_.is_own(number - *frame.offset / blob::kFrameWords)) in_.drop_ahead(number);
+  }
+  for (size_t index = 0; const auto& [number, weight_bytes] : lot_weights_) {
+    dealer_.deal(name_of_lot(index), weight_bytes);
+    if (!dealer_.is_own(name_of_lot(index))) in_.drop_ahead(frames_.size() + index);
+    ++index;
+  }
+  for (size_t cut = 0; cut < cuts_.size(); ++cut) {
+    const Slice& slice = cuts_[cut].slice;
+    if (!goes_along[cut]) dealer_.deal(name_of_cut(cut), (slice.end - slice.begin) * kWordBytes);
+  }
+}
+
+void Overflow::take_lots() {
+  for (size_t index = 0; const auto& [number, weight_bytes] : lot_weights_) {
+    if (dealer_.is_own(name_of_lot(index))) {
+      ByteReader lot(blob::bytes_of(in_.read_ahead(frames_.size() + index, /*is_needed_again=*/false)));
+      dealer_.store(name_of_lot(index), lot.raw(lot.word()), weight_bytes);
+    }
+    ++index;
+  }
 }
 
 void Overflow::survey_large(size_t number, Words words) {
   const FramePlan& frame = frames_[number];
-  if (sizes_[frame.slab].is_bytes) return;
   if (frame.offset == 0 && Header{words[0]}.kind() == Kind::Array && !slabs_[frame.slab].stays.back())
     cuts_of_arrays_.try_emplace(frame.slab);
   const auto array = cuts_of_arrays_.find(frame.slab);
@@ -99,6 +143,7 @@ void Overflow::survey_small(const FramePlan& frame, Words words) {
     const Header header{object[0]};
     const bool is_own = header.kind() == Kind::Constructor && header.low() >= machine::kFirstOwnConstructor;
     if (header.kind() > Kind::Selector || is_own) hold(place);
+    if (header == machine::kReceipt) lot_weights_[object[1]] = object[2];
     for (const uint64_t field : fields_of(object)) {
       const uint64_t value = from_afar(field, place);
       if (header.kind() > Kind::Selector) hold(value);
@@ -125,17 +170,25 @@ bool Overflow::wants(const FramePlan& frame) const {
 void Overflow::take(size_t number) {
   const FramePlan& frame = frames_[number];
   if (frame.offset && !sizes_[frame.slab].is_bytes) return;
-  const Words words = in_.read_ahead(number, /*is_needed_again=*/false);
-  frame.offset ? take_large(frame, words) : take_small(frame, words);
+  frame.offset ? take_large(number) : take_small(number, in_.read_ahead(number, /*is_needed_again=*/false));
 }
 
-void Overflow::take_large(const FramePlan& frame, Words words) {
+void Overflow::take_large(size_t number) {
+  const FramePlan& frame = frames_[number];
   const SlabSize& size = sizes_[frame.slab];
+  const uint64_t place = place_of(frame.slab, size.small_words);
+  const uint64_t name = number - frame.offset.value() / blob::kFrameWords;
+  if (!dealer_.is_own(name)) {
+    if (name == number) standing_[place] = dealer_.leave(name);
+    return;
+  }
+  const Words words = in_.read_ahead(number, /*is_needed_again=*/false);
   large_.reserve(size.large_words);
   large_.insert(large_.end(), words.begin(), words.end());
   if (large_.size() < size.large_words) return;
   if (Header{large_[0]}.words() != large_.size()) throw Error("a part of a snapshot is malformed");
-  standing_[place_of(frame.slab, size.small_words)] = bales_.cellar().store(Value::of(large_.data()).bytes());
+  const std::string_view bytes = Value::of(large_.data()).bytes();
+  standing_[place] = dealer_.store(name, bytes, bytes.size());
   large_ = blob::Scratch<uint64_t>();
 }
 
@@ -147,7 +200,8 @@ Value Overflow::add_unlinked(Words object, uint64_t place) {
   return Value::of(copy.data());
 }
 
-void Overflow::take_small(const FramePlan& frame, Words words) {
+void Overflow::take_small(size_t number, Words words) {
+  const FramePlan& frame = frames_[number];
   // As with the Baler, the bale has digits of its own, even if another Integer keeps the same ones here.
   const auto has_digits = [&](Words object, uint64_t place) {
     const auto at =
@@ -160,7 +214,7 @@ void Overflow::take_small(const FramePlan& frame, Words words) {
     if (has_digits(object, place)) hold(from_afar(object[1], place));
   });
 
-  Bale made{.number = bales_.add(), .body = {words.begin(), words.end()}};
+  Bale made{.number = bales_.add(), .name = number, .body = {words.begin(), words.end()}};
   std::vector<uint64_t>& body = made.body;
   for_each_small(frame, words, [&](Words object, uint64_t place) {
     const size_t start = object.data() - words.data();
@@ -210,7 +264,7 @@ void Overflow::take_arrays() {
     tag.pointer(0) = {};
     for (size_t exit = 1; const size_t cut : cuts) {
       if (cuts_[cut].entry.is_immediate()) {
-        Bale alone{.number = bales_.add()};
+        Bale alone{.number = bales_.add(), .name = name_of_cut(cut)};
         take_slice(cuts_[cut], alone, nullptr);
         close(alone);
       }
@@ -242,12 +296,16 @@ uint64_t Overflow::Bale::exit_to(uint64_t value) {
 void Overflow::close(Bale& bale) {
   if (bale.entries.empty()) return;
   const size_t bytes = bale.body.size() * kWordBytes;
-  std::vector<uint64_t> packed(2 + most_packed_bytes(bale.body.size()) / kWordBytes, bale.body.size());
-  const size_t packed_bytes = kWordBytes + pack(bale.body, reinterpret_cast<char*>(&packed[1]));
   bale.tag[0] = Header::of_length(Kind::Array, bale.tag.size() - 1).bits;
   bale.tag[1] = Value{}.bits;
   const Value tag = add_unlinked(bale.tag, 0);
-  tag.pointer(0) = bales_.cellar().store_packed(blob::bytes_of(packed).substr(0, packed_bytes), bytes);
+  if (dealer_.is_own(bale.name)) {
+    std::vector<uint64_t> packed(2 + most_packed_bytes(bale.body.size()) / kWordBytes, bale.body.size());
+    const size_t packed_bytes = kWordBytes + pack(bale.body, reinterpret_cast<char*>(&packed[1]));
+    tag.pointer(0) = dealer_.store(bale.name, blob::bytes_of(packed).substr(0, packed_bytes), bytes);
+  } else {
+    heap_.write(tag.pointer(0), dealer_.leave(bale.name));
+  }
   unlinked_.back().is_tag = true;
   for (const Value entry : bale.entries) entry.pointer(0) = tag;
   bales_.set_bytes(bale.number, bytes);

@@ -17,6 +17,7 @@
 #include "blob/stream.h"
 #include "machine/machine.h"
 #include "snapshot/heap_format.h"
+#include "snapshot/lot_dealer.h"
 #include "snapshot/slicing.h"
 
 namespace lazuli::snapshot {
@@ -32,10 +33,11 @@ class Overflow {
   };
 
   Overflow(machine::Machine& machine, std::span<const SlabSize> sizes, std::span<const FramePlan> frames,
-           blob::Input& in);
+           blob::Input& in, LotDealer& dealer);
 
   // For what something outside the heap points to.
   void hold(uint64_t value);
+  // It reads no opaque frame, and drops those that go to other keepers.
   void survey();
 
   // These three follow those. The frames of a large object must come in order.
@@ -43,6 +45,10 @@ class Overflow {
   void take(size_t number);
   // After the last frame.
   void take_arrays();
+  // The name that the dealer has for one of the part's own lots.
+  [[nodiscard]] uint64_t name_of_lot(size_t index) const { return frames_.size() + index; }
+  // For an annex, which loads none of their receipts.
+  void take_lots();
 
   // What stands for a value of a frame that it has taken. Any threads may call it.
   [[nodiscard]] Value find(uint64_t value) const { return standing_.at(place_in(value)); }
@@ -65,6 +71,7 @@ class Overflow {
   // One that is being made.
   struct Bale {
     uint64_t number = 0;
+    uint64_t name = 0;  // For the dealer.
     std::vector<uint64_t> body;
     std::vector<uint64_t> tag = std::vector<uint64_t>(2);  // The exits follow its header and its receipt.
     absl::flat_hash_map<uint64_t, size_t> exits;
@@ -82,12 +89,14 @@ class Overflow {
   void for_each_small(const FramePlan& frame, Words words, const auto& visit) const;
   void survey_small(const FramePlan& frame, Words words);
   void survey_large(size_t number, Words words);
-  void take_small(const FramePlan& frame, Words words);
+  void deal();
+  [[nodiscard]] uint64_t name_of_cut(size_t cut) const { return name_of_lot(lot_weights_.size() + cut); }
+  void take_small(size_t number, Words words);
   // `home` is the frame whose objects the bale begins with, or null.
   void take_slice(Cut& cut, Bale& bale, const FramePlan* home);
   Value add_entry(uint64_t number, size_t offset_words);
   void close(Bale& bale);
-  void take_large(const FramePlan& frame, Words words);
+  void take_large(size_t number);
   Value add_unlinked(Words object, uint64_t place);
 
   heap::Heap& heap_;
@@ -95,6 +104,8 @@ class Overflow {
   std::span<const SlabSize> sizes_;
   std::span<const FramePlan> frames_;
   blob::Input& in_;
+  LotDealer& dealer_;
+  std::map<uint64_t, size_t> lot_weights_;  // By their numbers at the writer.
   std::vector<Slab> slabs_;
   std::vector<Cut> cuts_;
   std::map<size_t, std::vector<size_t>> cuts_of_arrays_;  // By slab.

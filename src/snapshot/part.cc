@@ -4,7 +4,6 @@
 #include "graph/snapshots/reliance.h"
 #include "machine/registers.h"
 #include "snapshot/experience.h"
-#include "snapshot/heap_loader.h"
 #include "snapshot/heap_writer.h"
 #include "snapshot/work.h"
 
@@ -84,6 +83,7 @@ wire::Summary write_part(const Run& run, const Extras& extras, Recollection last
   out.write_sized(work);
   out.write_sized(links);
   summary.set_heap_bytes(heap.write(out));
+  summary.set_spilled_bytes(heap.spilled_bytes());
   if (run.machine.counts_safe_points())
     sink(padding(written, summary.heap_bytes() + work.size() + links.size() + extras.log.size()));
   for (const auto& [file, bytes] : last.catalogue.file_bytes) {
@@ -93,23 +93,35 @@ wire::Summary write_part(const Run& run, const Extras& extras, Recollection last
   return summary;
 }
 
-LoadedPart load_part(const Run& run, blob::Stock& stock, bool spills, graph::CrossingsJoiner& joiner,
-                     Time now) {
-  blob::Input in(stock, run.threads());
-  if (in.read_sized() != run.fingerprint.view())
+PartLoader::PartLoader(const Run& run, blob::Stock& stock, bool spills, const wire::Split& split)
+    : run_(run), stock_(stock), split_(split), in_(stock, run.threads()) {
+  if (in_.read_sized() != run.fingerprint.view())
     throw Error("it was written in other formats, or with other code");
-  const std::string_view board = in.read_sized();
-  std::string log(in.read_sized());
-  load_experience(run.global_heap.innards(), run.scheduler.grains(), in.read_sized());
-  const std::string_view work = in.read_sized();
-  const std::string_view crossings = in.read_sized();
-  LoadedHeap heap = load_heap(run.machine, in, spills);
-  in.finish();
-  run.machine.board().hear(board);
-  joiner.add_part(crossings, heap.values, heap.stand_ins);
-  load_work(run.machine, run.scheduler, work, heap, now);
-  heap.recollection.catalogue = stock.catalogue(in.key());
-  return {std::move(log), std::move(heap.recollection)};
+  for (std::string_view* section : {&board_, &log_, &experience_, &work_, &crossings_})
+    *section = in_.read_sized();
+  heap_.emplace(run.machine, in_, spills,
+                Split{{split.annex_bytes().begin(), split.annex_bytes().end()}, split.own_keeper()});
+}
+
+LoadedPart PartLoader::load(graph::CrossingsJoiner& joiner, Time now) {
+  LoadedHeap heap = heap_.value().load();
+  const bool is_annex = split_.own_keeper() > 0;
+  for (const auto& [name, keeper, value] : heap.shared_lots) {
+    const net::Peer writer = net::Peer::from_bytes(split_.writer());
+    const net::Peer other = net::Peer::from_bytes(split_.keepers(is_annex ? 0 : static_cast<int>(keeper)));
+    is_annex ? joiner.export_lot(writer, name, value, other) : joiner.import_lot(writer, name, value, other);
+  }
+  if (is_annex) {
+    run_.machine.heap().collect(/*major=*/true);
+    return {};
+  }
+  in_.finish();
+  load_experience(run_.global_heap.innards(), run_.scheduler.grains(), experience_);
+  run_.machine.board().hear(board_);
+  joiner.add_part(crossings_, heap.values, heap.stand_ins);
+  load_work(run_.machine, run_.scheduler, work_, heap, now);
+  heap.recollection.catalogue = stock_.catalogue(in_.key());
+  return {std::string(log_), std::move(heap.recollection)};
 }
 
 }  // namespace lazuli::snapshot

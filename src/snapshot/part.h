@@ -7,6 +7,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -14,6 +15,7 @@
 #include "graph/global_heap.h"
 #include "graph/snapshots/crossings.h"
 #include "sched/scheduler.h"
+#include "snapshot/heap_loader.h"
 #include "snapshot/recollection.h"
 #include "snapshot/snapshot.pb.h"
 
@@ -51,8 +53,25 @@ struct LoadedPart {
   std::string log;
   Recollection recollection;
 };
-// It is like load_heap().
-LoadedPart load_part(const Run& run, blob::Stock& stock, bool spills, graph::CrossingsJoiner& joiner,
-                     Time now);
+
+// Its two steps are those of HeapLoader, but that an annex collects by itself.
+class PartLoader {
+ public:
+  PartLoader(const Run& run, blob::Stock& stock, bool spills, const wire::Split& split = {});
+
+  LoadedPart load(graph::CrossingsJoiner& joiner, Time now);
+
+ private:
+  const Run& run_;
+  blob::Stock& stock_;
+  wire::Split split_;
+  blob::Input in_;
+  std::string_view board_;
+  std::string_view log_;
+  std::string_view experience_;
+  std::string_view work_;
+  std::string_view crossings_;
+  std::optional<HeapLoader> heap_;
+};
 
 }  // namespace lazuli::snapshot

@@ -5,9 +5,7 @@
 #include <cstring>
 
 #include "base/memory.h"
-#include "base/switch.h"
 #include "policy/slow_root.h"
-#include "policy/snapshots.h"
 
 #include "machine/spill/bales.h"
 
@@ -27,10 +25,6 @@ constexpr size_t kMostPauseBytesPerThread = size_t{2} << 30;
 constexpr std::string_view kRunMark = "\x85\x7d";
 constexpr std::string_view kOwnMark = "\x8d\x7d";
 constexpr size_t kStampBytes = kRunMark.size() + sizeof(uint32_t);
-
-// Every host spills its parts as it loads them, so that small programs reach that code. It is off because it
-// slows a restore. Turn it on in tests: journal/bugs/snapshots/snapshot-that-does-not-fit.md.
-const Switch kOverflow{"overflow", false};
 
 void spin_for_a_probe() {
   for (const Time end = now() + policy::SlowRoot::kProbeLength; now() < end;) {
@@ -67,9 +61,16 @@ void Participant::on_peer_lost(const net::Peer& peer, Time now) {
 }
 
 void Participant::on_order(const wire::Order& order, Time now) {
+  wire::Notice notice;
   switch (order.body_case()) {
     case wire::Order::kPiece:
-      return add_piece(order.piece());
+      arrivals_.add(order.piece());
+      notice.set_piece_taken(true);
+      return host_.tell_node(std::move(notice));
+    case wire::Order::kSplit:
+      notice.set_surveyed(true);
+      if (arrivals_.split(order.split())) host_.tell_node(std::move(notice));
+      return;
     case wire::Order::kBase:
       if (order.base() == 0) last_ = {};
       if (order.base() == epoch_ && !next_.empty()) last_ = Recollection::parse(std::exchange(next_, {}));
@@ -96,17 +97,6 @@ void Participant::on_order(const wire::Order& order, Time now) {
   }
 }
 
-void Participant::add_piece(const wire::Piece& piece) {
-  parts_.resize(std::max<size_t>(parts_.size(), piece.number() + 1));
-  if (piece.begins_file()) parts_[piece.number()].begin_file();
-  stocked_bytes_ += piece.bytes().size();
-  const bool has_room = stocked_bytes_ < run_.machine.heap().limit_bytes() / 2;
-  parts_[piece.number()].add(piece.bytes(), has_room ? nullptr : &run_.machine.bales().cellar().disk());
-  wire::Notice notice;
-  notice.set_piece_taken(true);
-  host_.tell_node(std::move(notice));
-}
-
 void Participant::begin(const wire::Begin& order, Time now) {
   summed_up_at_ = now;
   std::map<net::Peer, net::Peer> hosts;
@@ -117,28 +107,21 @@ void Participant::begin(const wire::Begin& order, Time now) {
   host_.pause_for(now, [&] {
     try {
       run_.machine.cells().use_range(order.key_range());
-      is_held_ = order.crowded_share() > 0 || !parts_.empty();
+      is_held_ = order.crowded_share() > 0 || !arrivals_.empty();
       if (order.crowded_share() > 0) host_.on_crowded(order.crowded_share());
-      if (parts_.empty()) return;
+      if (arrivals_.empty()) return;
       joiner_.emplace(run_.global_heap.innards(), std::move(hosts),
                       [this](const net::Peer& to, std::string bytes) {
                         stamp(bytes, /*is_own=*/true);
                         host_.send_stamped(to, std::move(bytes));
                       });
-      const bool spills =
-          kOverflow || order.heap_bytes() >= policy::most_loaded_bytes(run_.machine.heap().limit_bytes());
-      std::string log;
-      for (uint32_t number = 0; !parts_.empty(); parts_.pop_front(), ++number) {
-        LoadedPart part = load_part(run_, parts_.front(), spills, *joiner_, now);
-        log += part.log;
-        if (order.has_base_part() && order.base_part() == number) last_ = std::move(part.recollection);
-      }
+      LoadedPart loaded_parts = arrivals_.load(order, *joiner_, now);
+      if (order.has_base_part()) last_ = std::move(loaded_parts.recollection);
       joiner_->join_here();
-      host_.on_restored(log);
+      host_.on_restored(loaded_parts.log);
     } catch (const Error& error) {
       RefusedAddresses::exit_if_so();
       joiner_.reset();
-      parts_.clear();
       loaded.set_obstacle(error.what());
       loaded.set_is_host_unfit(dynamic_cast<const heap::OutOfMemory*>(&error) != nullptr ||
                                dynamic_cast<const blob::Stock::DiskFailure*>(&error) != nullptr);

@@ -15,7 +15,7 @@
 #include <string>
 #include <vector>
 
-#include "snapshot/part.h"
+#include "snapshot/arrivals.h"
 #include "snapshot/writing.h"
 
 namespace lazuli::snapshot {
@@ -56,7 +56,6 @@ class Participant {
 
  private:
   void stamp(std::string& message, bool is_own) const;
-  void add_piece(const wire::Piece& piece);
   void begin(const wire::Begin& order, Time now);
   void cut(uint32_t epoch, Time now);
   std::unique_ptr<Writing> start_writing(uint32_t epoch);
@@ -69,8 +68,7 @@ class Participant {
   bool is_real_;
   uint32_t epoch_ = 0;
 
-  std::deque<blob::Stock> parts_;  // To restore.
-  size_t stocked_bytes_ = 0;
+  Arrivals arrivals_{run_};
   std::optional<graph::CrossingsJoiner> joiner_;
   bool is_joining_ = false;
   bool is_held_ = false;

@@ -324,6 +324,24 @@ def test_a_part_that_is_larger_than_its_node_is_restored(make_cluster, program):
     assert max(map(int, peaks)) < 300_000
 
 
+def test_a_part_that_fits_no_node_with_its_disk_is_split_among_several(make_cluster, program, tmp_path):
+    cluster = make_cluster(1, "--threads=1", "--node-memory=1G", LAZULI_SNAPSHOT_MILLISECONDS=200)
+    command = [program(SPILLING.replace("5000", "2500").replace("< 0", "== 1"))]
+    job = cluster.submit("--time-limit=150", *command)
+    await_snapshot(cluster, job, least_bytes=200_000_000)
+    cluster.kill("node0")
+    small = cluster.start("node", "--nodes=6", "--threads=1", "--name=small", "--listen=127.0.0.1:0",
+                          "--node-memory=48M", "--node-disk=48M", "--data", tmp_path / "small",
+                          "--snapshots", cluster.folder / "snapshots")
+    try:
+        assert cluster.ok("result", "--wait", job) == cluster.ok("eval", *command)
+        stats = cluster.status(job)["stats"]
+        assert stats["rollbacks"] > 0 and stats["restarts"] == 0
+    finally:
+        small.terminate()
+        small.wait()
+
+
 def test_sigterm_to_a_nodes_whole_family_leaves_a_last_snapshot(make_cluster, program):
     cluster = make_cluster(1, "--threads=1", "--node-memory=1G", LAZULI_SMALL_PART_BYTES=1)
     job = cluster.submit("--time-limit=150", program(HOLDING), "--", 1, 100)

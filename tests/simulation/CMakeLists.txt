@@ -47,6 +47,7 @@ simulation_test(simulation_eager_rollbacks SWITCHES +eager,+audit --seeds 70 --f
 simulation_test(simulation_eager_idioms SWITCHES +eager,+audit --seeds 120 --shapes idioms)
 simulation_test(simulation_eager_memos SWITCHES +eager,+audit --seeds 72 --shapes memos)
 simulation_test(simulation_overflow SWITCHES +overflow --seeds 70 --faults rollbacks)
+simulation_test(simulation_annexes SWITCHES +annexes --seeds 70 --faults rollbacks)
 simulation_test(simulation_streams --seeds 110 --shapes streams)
 simulation_test(simulation_charts --seeds 80 --shapes charts)
 simulation_test(simulation_costly_cell --seeds 1000 --faults none --shapes "charts hot")

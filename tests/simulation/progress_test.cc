@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "base/file.h"
-#include "simulation/known_bug.h"
 #include "simulation/snapshot_site.h"
 #include "snapshot/part.h"
 
@@ -231,9 +230,35 @@ TEST(Restores, EachHostCountsWithItsOwnDisk) {
   expect_no_loss(site, 10min);
 }
 
-TEST(Restores, OneThatFitsNoNodesDiskEitherIsSplit) {
-  const double lost_seconds = lost_seconds_on_smaller_nodes(24);
-  KNOWN_BUG(EXPECT_EQ(lost_seconds, 0), "lost_seconds");
+TEST(Restores, OneThatFitsNoNodesDiskEitherIsSplit) { EXPECT_EQ(lost_seconds_on_smaller_nodes(24), 0); }
+
+// The part is four times a successor's memory and disk together, and the job then reads all of it.
+TEST(Restores, APartIsSplitAmongManyAnnexesAndItsJobEnds) {
+  const fs::path file = fs::path(LAZULI_SOURCE_DIR) / "tests/simulation/Shelves.hs";
+  const Program program = Program::compile(file, {"48", "32", "4"});
+  // The writer has it all in memory, or most of it on its disk.
+  for (const size_t writer_mib : {64, 8}) {
+    SCOPED_TRACE(writer_mib);
+    const auto adjust = [=](size_t node, node::Settings& settings) {
+      settings.memory_limit_bytes = (node == 0 ? writer_mib : 4) << 20;
+      settings.disk_bytes = size_t{node == 0 ? 64U : 2U} << 20;
+      if (node == 0) settings.snapshots.interval = 100ms;
+      settings.safe_points_per_run = 5000;
+    };
+    SnapshotSite site(program, {.nodes = 1, .is_shared = true, .adjust = adjust});
+    site.run_for(18s);
+    ASSERT_TRUE(site.await_commits(1));
+    site.kill_root();
+    for (size_t node = 1; node <= 12; ++node) site.start_node(node);
+    ASSERT_TRUE(site.run_until(
+        [&] { return site.root_job() != nullptr && site.root_job()->spec().has_restore(); }, 1min));
+    const wire::Restore& restore = site.root_job()->spec().restore();
+    EXPECT_GT(restore.parts(0).heap_bytes() + restore.parts(0).spilled_bytes(), 23 << 20);
+    EXPECT_GT(restore.annexes_size(), 3);
+    site.finish();
+    EXPECT_EQ(site.status().stats().restarts(), 0);
+    EXPECT_EQ(site.lost_seconds(), 0);
+  }
 }
 
 void expect_no_loss_in_drains(SnapshotSite& site) {

@@ -97,6 +97,10 @@ class CrossingsJoiner {
   // For each part, the root's first, with no collection until after join_here(). Throws Error on malformed
   // bytes.
   void add_part(std::string_view bytes, std::span<const Value> values, std::span<const Value> stand_ins);
+  // For a lot that an annex keeps, by its name in that writer's part: see Note [Annexes]. Each is given the
+  // other one's node. The first may be followed by a collection, before any part is added.
+  void export_lot(const net::Peer& writer, uint64_t lot, Value receipt, const net::Peer& host);
+  void import_lot(const net::Peer& writer, uint64_t lot, Value stand_in, const net::Peer& annex);
   void join_here();
   // Once every host has done so.
   void join_others();
@@ -130,6 +134,7 @@ class CrossingsJoiner {
     uint8_t role = 0;
     Name name;
     Sort takes = Sort::kImport;
+    std::optional<net::Peer> annex;  // It has the export, in place of the exporter's host.
   };
 
   struct Tree {

@@ -11,6 +11,8 @@ namespace {
 
 constexpr size_t kImportsInAnAsk = 8192;
 
+constexpr uint64_t kLotSort = UINT64_MAX;  // Of an ExportName.
+
 enum Step : uint8_t { kAsk, kAnswer };
 enum Finding : uint8_t { kNothing, kEvaluated, kUnevaluated };
 
@@ -64,6 +66,21 @@ void CrossingsJoiner::add_part(std::string_view bytes, std::span<const Value> va
   }
   if (++parts_ == 1 && heap_.tables.options.self == heap_.tables.options.root)
     root_imports_ = imports_.size();
+}
+
+void CrossingsJoiner::export_lot(const net::Peer& writer, uint64_t lot, Value receipt,
+                                 const net::Peer& host) {
+  exports_[Name{writer, writer, lot, kLotSort}] = {{heap_.tables.heap, receipt}};
+  meet(host);
+}
+
+void CrossingsJoiner::import_lot(const net::Peer& writer, uint64_t lot, Value stand_in,
+                                 const net::Peer& annex) {
+  imports_.push_back({.stand_in = {heap_.tables.heap, stand_in},
+                      .route = {heap_.tables.heap, {}},
+                      .role = kValueImport,
+                      .name = {writer, writer, lot, kLotSort},
+                      .annex = annex});
 }
 
 // See Note [Loans that were lent on]. A spark's name shows that its borrower really has it.
@@ -149,7 +166,9 @@ void CrossingsJoiner::join_here() {
   for (size_t number = 0; number < imports_.size(); ++number) {
     Import& import = imports_[number];
     const auto host = hosts_.find(std::get<0>(import.name));
-    if (import.role == kConstantImport) {
+    if (import.annex) {
+      meet(*import.annex).imports.push_back(number);
+    } else if (import.role == kConstantImport) {
       settle(import, heap_.constant(std::get<2>(import.name)));
     } else if (import.role == kRouteImport || is_lent_selector(import)) {
       settle(import, std::nullopt);

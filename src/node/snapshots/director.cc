@@ -212,7 +212,13 @@ policy::Placement Director::place_on(const store::Snapshot& snapshot,
     disk_bytes.push_back(disk_allowance(spec_.limits().memory_bytes(), memory_bytes,
                                         odd != nullptr ? odd->disk_bytes() : context_.settings.disk_bytes));
   }
-  return policy::place_parts(part_bytes, node_bytes, homes, disk_bytes, writers_bytes);
+  policy::Placement placement = policy::place_parts(part_bytes, node_bytes, homes, disk_bytes, writers_bytes);
+  std::vector<policy::PlacedPart> placed;
+  for (const store::SnapshotPart& part : snapshot.parts())
+    placed.push_back({placement.hosts[placed.size()], part.heap_bytes(), part.spilled_bytes()});
+  placement.annexes = policy::choose_annexes(placed, node_bytes, disk_bytes);
+  placement.fits = placement.fits || !placement.annexes.empty();
+  return placement;
 }
 
 const store::OddNode* Director::oddity_of(const net::Peer& node) const {
@@ -280,6 +286,12 @@ Time Director::place(Time now) {
   restore.set_crowded_share(placement.crowded_share);
   restore.set_slow_node(lessons_.slow_host());
   for (const size_t host : placement.hosts) restore.add_hosts(nodes[host].bytes());
+  for (const auto& [part, node, bytes] : placement.annexes) {
+    wire::Restore::Annex& annex = *restore.add_annexes();
+    annex.set_part(part);
+    annex.set_node(nodes[node].bytes());
+    annex.set_bytes(bytes);
+  }
   std::vector<uint64_t> part_bytes;
   for (store::SnapshotPart part : source_.parts()) {
     part_bytes.push_back(part.heap_bytes());
@@ -305,6 +317,7 @@ Time Director::load(Time now, bool is_running) {
     return now;
   }
   std::set<std::string> missing(spec_.restore().hosts().begin(), spec_.restore().hosts().end());
+  for (const wire::Restore::Annex& annex : spec_.restore().annexes()) missing.insert(annex.node());
   for (const std::string& host : loaded.hosts()) missing.erase(host);
   if (missing.empty()) {
     spdlog::debug("the snapshot has been loaded");

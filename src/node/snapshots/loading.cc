@@ -1,6 +1,7 @@
 #include "node/snapshots/loading.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace lazuli::node {
 namespace {
@@ -10,26 +11,55 @@ constexpr Duration kPatienceWithWorker = 30s;
 
 }  // namespace
 
-std::vector<store::SnapshotPart> Loading::parts_for(const net::Peer& host) const {
+std::vector<int> Loading::indices_for(const net::Peer& node) const {
   const wire::Restore& restore = spec_.restore();
-  std::vector<store::SnapshotPart> parts;
-  for (int index = 0; index < std::min(restore.hosts_size(), restore.parts_size()); ++index) {
-    if (restore.hosts(index) == host.bytes())
-      parts.push_back(source_ != nullptr ? source_->parts(index) : restore.parts(index));
+  const int parts = std::min(restore.hosts_size(), restore.parts_size());
+  const std::string name = node.bytes();
+  std::vector<int> indices;
+  for (int index = 0; index < parts; ++index) {
+    if (restore.hosts(index) == name) indices.push_back(index);
   }
+  for (const wire::Restore::Annex& annex : restore.annexes()) {
+    if (annex.node() == name && std::cmp_less(annex.part(), parts))
+      indices.push_back(static_cast<int>(annex.part()));
+  }
+  return indices;
+}
+
+std::vector<store::SnapshotPart> Loading::parts_for(const net::Peer& host) const {
+  std::vector<store::SnapshotPart> parts;
+  for (const int index : indices_for(host))
+    parts.push_back(source_ != nullptr ? source_->parts(index) : spec_.restore().parts(index));
   return parts;
 }
 
-bool Loading::is_host() const {
-  return std::ranges::count(spec_.restore().hosts(), context_.transport.self().bytes()) > 0;
+std::vector<snapshot::wire::Split> Loading::own_splits() const {
+  const wire::Restore& restore = spec_.restore();
+  std::vector<snapshot::wire::Split> splits;
+  for (uint32_t number = 0; const int index : indices_for(context_.transport.self())) {
+    snapshot::wire::Split split;
+    split.set_part(number++);
+    split.set_writer(restore.parts(index).writer());
+    split.add_keepers(restore.hosts(index));
+    for (const wire::Restore::Annex& annex : restore.annexes()) {
+      if (std::cmp_not_equal(annex.part(), index)) continue;
+      if (annex.node() == context_.transport.self().bytes()) split.set_own_keeper(split.keepers_size());
+      split.add_keepers(annex.node());
+      split.add_annex_bytes(annex.bytes());
+    }
+    if (!split.annex_bytes().empty()) splits.push_back(std::move(split));
+  }
+  return splits;
 }
+
+bool Loading::is_host() const { return !indices_for(context_.transport.self()).empty(); }
 
 void Loading::start_feeder(const std::vector<store::SnapshotPart>& parts) {
   state_ = State::kAwaitingWorker;
   root_watch_ = {};
   waiting_since_ = kNever;
   try {
-    feeder_.start(Hash::from_bytes(spec_.restore().folder()), parts);
+    feeder_.start(Hash::from_bytes(spec_.restore().folder()), parts, own_splits());
   } catch (const Error& error) {
     fail(make_obstacle(wire::Obstacle::DAMAGE, error.what()));
   }
@@ -54,11 +84,7 @@ bool Loading::prepare() {
 void Loading::begin(Time now) {
   state_ = State::kFeeding;
   if (has_failed()) return;
-  for (snapshot::wire::Piece& piece : feeder_.take_pieces()) {
-    snapshot::wire::Order order;
-    *order.mutable_piece() = std::move(piece);
-    order_(std::move(order), now);
-  }
+  for (snapshot::wire::Order& order : feeder_.take_orders()) order_(std::move(order), now);
   if (const std::optional<wire::Obstacle>& obstacle = feeder_.obstacle()) fail(*obstacle);
   if (!feeder_.is_done()) return;
 
@@ -105,6 +131,7 @@ void Loading::on_message(const net::Peer& from, wire::SnapshotMessage message) {
 }
 
 void Loading::on_notice(const snapshot::wire::Notice& notice) {
+  if (notice.surveyed()) feeder_.on_surveyed();
   if (notice.piece_taken()) {
     feeder_.on_piece_taken();
     waiting_since_ = kNever;

@@ -30,8 +30,9 @@ class Loading {
   bool prepare();
   // Just after the worker has started, in any run.
   void begin(Time now);
-  // The worker has been given all of its parts. Until then it must get no message.
+  // An annex counts as one.
   [[nodiscard]] bool is_host() const;
+  // The worker has been given all of its parts. Until then it must get no message.
   [[nodiscard]] bool has_begun() const { return state_ >= State::kExpanding; }
   // The root hears of that, and ends the run.
   [[nodiscard]] bool has_failed() const { return obstacle_.has_value(); }
@@ -50,6 +51,9 @@ class Loading {
  private:
   enum class State : uint8_t { kNew, kFetching, kAwaitingWorker, kFeeding, kExpanding, kLoaded };
 
+  // Of the parts that it is a host or an annex of.
+  [[nodiscard]] std::vector<int> indices_for(const net::Peer& node) const;
+  [[nodiscard]] std::vector<snapshot::wire::Split> own_splits() const;
   [[nodiscard]] std::vector<store::SnapshotPart> parts_for(const net::Peer& host) const;
   void start_feeder(const std::vector<store::SnapshotPart>& parts);
   // The files of its largest part, if they are where this node would put its own.

@@ -19,7 +19,8 @@ Obstacle make_obstacle(Obstacle::Kind kind, std::string reason) {
   return obstacle;
 }
 
-void PartFeeder::start(const Hash& folder, const std::vector<store::SnapshotPart>& parts) {
+void PartFeeder::start(const Hash& folder, const std::vector<store::SnapshotPart>& parts,
+                       const std::vector<snapshot::wire::Split>& splits) {
   folder_ = folder;
   for (size_t part = 0; part < parts.size(); ++part) {
     const auto add = [&](const store::SnapshotPart& record) {
@@ -29,20 +30,34 @@ void PartFeeder::start(const Hash& folder, const std::vector<store::SnapshotPart
       if (record.keepers().empty()) file.last_known.push_back(net::Peer::from_bytes(parts[part].writer()));
       file.unrefuted_marks = {record.marks().begin(), record.marks().end()};
     };
-    std::ranges::for_each(parts[part].bases(), add);
-    add(parts[part]);
+    const auto split = std::ranges::find(splits, part, &snapshot::wire::Split::part);
+    for (const bool is_read_again : {false, true}) {
+      const size_t first = files_.size();
+      std::ranges::for_each(parts[part].bases(), add);
+      add(parts[part]);
+      if (split == splits.end()) break;
+      files_[first].split = *split;
+      files_[first].is_read_again = is_read_again;
+      for (size_t file = first; file < files_.size(); ++file) files_[file].is_split = true;
+    }
   }
 }
 
-std::vector<snapshot::wire::Piece> PartFeeder::take_pieces() {
+std::vector<snapshot::wire::Order> PartFeeder::take_orders() {
   constexpr ptrdiff_t kMostUntaken = 16;
-  while (!files_.empty() && !is_reading_ && !obstacle_ && untaken_ < kMostUntaken) read_next();
-  untaken_ += std::ssize(pieces_);
-  return std::exchange(pieces_, {});
+  while (!files_.empty() && !is_reading_ && !is_surveying_ && !obstacle_ && untaken_ < kMostUntaken)
+    read_next();
+  untaken_ += std::ranges::count_if(orders_, &snapshot::wire::Order::has_piece);
+  return std::exchange(orders_, {});
 }
 
 void PartFeeder::read_next() {
   File& file = files_.front();
+  if (std::optional<snapshot::wire::Split> split = std::exchange(file.split, std::nullopt)) {
+    *orders_.emplace_back().mutable_split() = std::move(*split);
+    is_surveying_ = file.is_read_again;
+    return;
+  }
   if (!file.record.has_file()) {
     wire::PartReply whole;
     whole.add_pieces(std::move(*file.record.mutable_bytes()));
@@ -72,7 +87,7 @@ void PartFeeder::read_next() {
 void PartFeeder::on_read(wire::PartReply reply) {
   File& file = files_.front();
   for (bool is_first = file.bookmark.pieces() == 0; std::string & bytes : *reply.mutable_pieces()) {
-    snapshot::wire::Piece& piece = pieces_.emplace_back();
+    snapshot::wire::Piece& piece = *orders_.emplace_back().mutable_piece();
     file.bytes += bytes.size();
     piece.set_number(file.part);
     piece.set_bytes(std::move(bytes));
@@ -82,7 +97,8 @@ void PartFeeder::on_read(wire::PartReply reply) {
     file.bookmark = reply.next();
     return;
   }
-  if (file.record.has_file()) restored_.push_back({file.part, file.record, file.nodes.front(), file.bytes});
+  if (file.record.has_file() && !file.is_split)
+    restored_.push_back({file.part, file.record, file.nodes.front(), file.bytes});
   files_.pop_front();
 }
 

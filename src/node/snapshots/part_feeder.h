@@ -24,24 +24,30 @@ class PartFeeder {
  public:
   explicit PartFeeder(const Context& context) : context_(context) {}
 
-  // Each part that is not in a file must have its bytes. Throws Error on a malformed one.
-  void start(const Hash& folder, const std::vector<store::SnapshotPart>& parts);
+  // Each part that is not in a file must have its bytes. `splits` are for those that have annexes. Throws
+  // Error on a malformed one.
+  void start(const Hash& folder, const std::vector<store::SnapshotPart>& parts,
+             const std::vector<snapshot::wire::Split>& splits);
   // Those that the worker should have now.
-  std::vector<snapshot::wire::Piece> take_pieces();
+  std::vector<snapshot::wire::Order> take_orders();
   void on_piece_taken() { --untaken_; }
+  void on_surveyed() { is_surveying_ = false; }
 
-  [[nodiscard]] bool awaits_worker() const { return untaken_ > 0; }
-  [[nodiscard]] bool is_done() const { return files_.empty() && pieces_.empty(); }
+  [[nodiscard]] bool awaits_worker() const { return untaken_ > 0 && !is_surveying_; }
+  [[nodiscard]] bool is_done() const { return files_.empty() && orders_.empty(); }
   [[nodiscard]] const std::optional<wire::Obstacle>& obstacle() const { return obstacle_; }
-  // In the order in which the worker has had them.
+  // In the order in which the worker has had them. None is of a part that has annexes.
   [[nodiscard]] const std::vector<RestoredFile>& restored() const { return restored_; }
 
  private:
   struct File {
     size_t part = 0;
     store::SnapshotPart record;
-    std::vector<net::Peer> last_known;  // Its keepers and its writer.
-    std::deque<net::Peer> nodes;        // That have yet to fail it. Empty until one has been asked.
+    bool is_split = false;
+    bool is_read_again = false;
+    std::optional<snapshot::wire::Split> split;  // That must go before it.
+    std::vector<net::Peer> last_known;           // Its keepers and its writer.
+    std::deque<net::Peer> nodes;                 // That have yet to fail it. Empty until one has been asked.
     wire::Bookmark bookmark;
     size_t bytes = 0;
     std::set<uint64_t> unrefuted_marks;
@@ -59,7 +65,8 @@ class PartFeeder {
   std::vector<RestoredFile> restored_;
   std::set<net::Peer> unreachable_;
   bool is_reading_ = false;
-  std::vector<snapshot::wire::Piece> pieces_;
+  bool is_surveying_ = false;  // The worker is, which takes time.
+  std::vector<snapshot::wire::Order> orders_;
   ptrdiff_t untaken_ = 0;
   std::optional<wire::Obstacle> obstacle_;
 };

@@ -196,6 +196,7 @@ wire::Gathered PartShelf::describe_part() const {
   record.set_writer(context_.transport.self().bytes());
   record.set_room_bytes(room_bytes);
   record.set_heap_bytes(summary_.heap_bytes());
+  record.set_spilled_bytes(summary_.spilled_bytes());
   return own;
 }
 

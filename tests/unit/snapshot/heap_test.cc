@@ -199,6 +199,19 @@ std::string noise(size_t bytes, int seed) {
   return made;
 }
 
+TEST(Annexes, AndTheirHostEachStockOnlyTheirOwnBytes) {
+  Place from;
+  Value rows;
+  for (int row = 0; row < 12; ++row) rows = from.pair(from.heap.make_bytes(noise(300'000, row)), rows);
+  const std::string file = from.write({rows});
+  for (const size_t keeper : {0, 1, 2}) {
+    Place to;
+    to.load(file, {{1'250'000, 1'250'000}, keeper});
+    EXPECT_NEAR(to.stocked_bytes, 1'200'000, 10'000) << keeper;
+    EXPECT_NEAR(to.machine.bales().cellar().bytes(), 1'200'000, 10'000) << keeper;
+  }
+}
+
 TEST(LaterParts, HoldOnlyWhatHasChanged) {
   Place from;
   from.builds_on_last = true;

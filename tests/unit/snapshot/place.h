@@ -69,11 +69,27 @@ struct Place : machine::Host {
       for (size_t at = 0; at < file.size(); at += 1001) stock.add(file.substr(at, 1001), nullptr);
     }
     blob::Input in(stock, threads);
-    LoadedHeap loaded = load_heap(machine, in, spills);
+    LoadedHeap loaded = HeapLoader(machine, in, spills).load();
     in.finish();
     last = loaded.recollection;
     last.catalogue = stock.catalogue(in.key());
     return loaded;
+  }
+
+  // As a host or an annex reads it: twice, and in the first place without its opaque frames.
+  LoadedHeap load(const std::string& file, const Split& split) {
+    blob::Stock stock;
+    const auto feed = [&](blob::Stock::Sieve sieve) {
+      stock.set_sieve(sieve);
+      stock.begin_file();
+      for (size_t at = 0; at < file.size(); at += 1001) stock.add(file.substr(at, 1001), nullptr);
+    };
+    feed(blob::Stock::Sieve::kAllButOpaque);
+    blob::Input in(stock, threads);
+    HeapLoader loader(machine, in, /*spills=*/true, split);
+    feed(blob::Stock::Sieve::kOpaqueInUse);
+    stocked_bytes = stock.bytes();
+    return loader.load();
   }
 
   machine::Machine machine;
@@ -83,6 +99,7 @@ struct Place : machine::Host {
   bool builds_on_last = false;
   Recollection last;
   uint32_t epoch = 0;
+  size_t stocked_bytes = 0;
 };
 
 }  // namespace lazuli::snapshot

@@ -125,6 +125,35 @@ TEST(RoundTrips, SnapshotsThatLoadAsBalesKeepAnyHeapWithItsSharing) {
   EXPECT_GT(expect_snapshots_to_load(true), 0);
 }
 
+TEST(RoundTrips, SnapshotsThatAreSplitWithAnnexesKeepAnyHeapWithItsSharing) {
+  size_t annexed = 0;
+  for_each_heap(kAnything, [&](const RandomHeap& original, uint64_t seed) {
+    Place from;
+    const heap::Handle root(from.heap, original.build(from.heap)[0].get());
+    if (seed % 3 == 0) machine::Baler(from.machine).run({.bale_bytes = 4096, .most_loose_bytes = SIZE_MAX});
+    const std::string file = from.write({root.get()});
+    const std::vector<uint64_t> annex_bytes{size_t{1000} << seed % 8, size_t{4000} << seed % 9};
+    Place host;
+    const LoadedHeap loaded = host.load(file, {annex_bytes, 0});
+    const heap::Handle copy(host.heap, loaded.values[0]);
+    std::map<std::pair<size_t, uint64_t>, std::string> lots;
+    for (const size_t keeper : {1, 2}) {
+      Place annex;
+      for (const LotDealer::Lot& lot : annex.load(file, {annex_bytes, keeper}).shared_lots)
+        lots[{keeper, lot.name}] = annex.machine.bales().read(lot.value).bytes();
+      annex.heap.collect(true);
+      EXPECT_EQ(annex.machine.bales().size(), 0);
+    }
+    for (const LotDealer::Lot& lot : loaded.shared_lots)
+      host.machine.resolve(lot.value, host.heap.make_bytes(lots.at({lot.keeper, lot.name})));
+    annexed += loaded.shared_lots.size();
+    host.heap.collect(true);
+    size_t opened = 0;
+    original.expect_copy(copy.get(), reader_of_spills(host.machine, opened));
+  });
+  EXPECT_GT(annexed, 30);
+}
+
 // The last two take only small trees.
 constexpr RandomHeap::Traits kSmallTree{
     .most_objects = 60, .longest = 20, .has_thunks = false, .has_sharing = false, .has_cycles = false};
