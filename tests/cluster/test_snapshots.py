@@ -325,7 +325,7 @@ def test_a_part_that_is_larger_than_its_node_is_restored(make_cluster, program):
 
 
 def test_a_part_that_fits_no_node_with_its_disk_is_split_among_several(make_cluster, program, tmp_path):
-    cluster = make_cluster(1, "--threads=1", "--node-memory=1G", LAZULI_SNAPSHOT_MILLISECONDS=200)
+    cluster = make_cluster(1, "--threads=1", "--node-memory=280M", LAZULI_SNAPSHOT_MILLISECONDS=200)
     command = [program(SPILLING.replace("5000", "2500").replace("< 0", "== 1"))]
     job = cluster.submit("--time-limit=150", *command)
     await_snapshot(cluster, job, least_bytes=200_000_000)
