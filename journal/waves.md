@@ -27,4 +27,5 @@ A first wave of 12 would give about 1.5, but would slow short jobs on clusters o
 | A restart, a restore | All nodes are invited at once: any may hold a file or an earlier run |
 | A full node | The first spill or eviction invites all. A run that ends for memory before that is run again, and not failed |
 | A table | Its shards are dealt again as nodes join. It is still small then |
-| A hot thunk | Values are relayed along the tree if the cluster is large, even while the run is small |
+| A memo table | Its keys' owners would change with each wave: on 100 nodes two expensive entries were finished eight times. Claiming again at the new owner did not help, since finished values stay with the old one. So a program that has memo tables invites all nodes at once |
+| A hot thunk | Time in which nodes wait for data counts as used, or else its readers would crowd on 64 nodes of 200. Values are relayed along the tree if the cluster is large, even while the run is small |

@@ -44,3 +44,8 @@ over 250 × 150 MB/s, plus five round trips a level. The tree's answer is the pu
 | The table | Waiting | Change how they coordinate. A run whose tables have owners no longer retreats. Rounds must not pass through the maker shard by shard |
 
 The table was slower on 250 machines than it had been on 32, where it took 62 s with a loss of power. No test on one machine had shown this: there the root's link is ten times as fast.
+
+## The second question
+
+Tables now pack their states, and new owners load their own shards. Over real links, what is a table's efficiency from 8 machines to 32, what does a death cost, and how many bytes does a state take?
+Those figures say how few machines can count the 15-puzzle's first 10^11 states. One machine has neither the links nor the memory.

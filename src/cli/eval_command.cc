@@ -81,14 +81,6 @@ code::Executable build(const EvalOptions& options) {
                   result.error);
 }
 
-bool may_search(const code::Executable& executable) {
-  return std::ranges::any_of(executable.blocks, [](const code::NamedBlock& block) {
-    return std::ranges::any_of(block.symbols, [](const code::Symbol& symbol) {
-      return symbol.name.find("Lazuli.Search.") != std::string::npos;
-    });
-  });
-}
-
 // Into a file that has no name.
 std::shared_ptr<InputFile> download(const ClusterOption& cluster, const std::string& name, uint64_t version) {
   store::Client client(cluster.load());
@@ -121,7 +113,7 @@ void evaluate(const EvalOptions& options, const Arguments& arguments) {
   store::OutputSplitter splitter(print, [&](std::string_view page) { folder.add_page(page); });
   machine::Streams streams{.input = input_file(),
                            .output = [&](std::string_view bytes) { splitter.append(bytes); },
-                           .keeps_input = may_search(executable)};
+                           .keeps_input = executable.mentions("Lazuli.Search.")};
   auto files = options.program.open_files();
   for (const auto& [name, version] : options.program.data_versions())
     files[name] = download(options.cluster, name, version);

@@ -1,5 +1,7 @@
 #include "code/executable.h"
 
+#include <algorithm>
+
 #include "base/bytes.h"
 #include "base/error.h"
 
@@ -62,6 +64,12 @@ std::string_view Executable::function_at(const Hash& block, uint32_t offset) con
     }
   }
   return {};
+}
+
+bool Executable::mentions(std::string_view part) const {
+  const auto has_it = [&](const Symbol& symbol) { return symbol.name.find(part) != std::string::npos; };
+  return std::ranges::any_of(
+      blocks, [&](const NamedBlock& block) { return std::ranges::any_of(block.symbols, has_it); });
 }
 
 }  // namespace lazuli::code

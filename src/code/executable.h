@@ -40,6 +40,8 @@ struct Executable {
 
   // The function at an offset in a block, or an empty name. Takes time linear in the number of blocks.
   [[nodiscard]] std::string_view function_at(const Hash& block, uint32_t offset) const;
+  // Whether any function's name has this in it.
+  [[nodiscard]] bool mentions(std::string_view part) const;
 
   bool operator==(const Executable&) const = default;
 };

@@ -57,10 +57,13 @@ wire::Spec make_spec(const store::RootOrder& order, const code::Executable& exec
   return spec;
 }
 
-// A later run replaces an earlier one wherever that still runs, and may need any node's memory or files.
-sched::Roster first_roster(const Context& context, const store::RootOrder& order, Time now) {
-  const bool is_first = order.earlier_starts() == 0 && !order.resumes();
-  if (is_first) return {context.transport.self(), context.members, context.settings.waves.first_nodes};
+// A later run replaces an earlier one wherever that still runs, and may need any node's memory or files. Each
+// wave would give a memo table's keys other owners, which would not know what is under way or done.
+sched::Roster first_roster(const Context& context, const store::RootOrder& order,
+                           const code::Executable& executable, Time now) {
+  const bool has_waves =
+      order.earlier_starts() == 0 && !order.resumes() && !executable.mentions("Control.Parallel.Memo.");
+  if (has_waves) return {context.transport.self(), context.members, context.settings.waves.first_nodes};
   return {context.transport.self(),
           sched::Members(Quarantine(order.lessons(), now).admit(context.members.all(), now))};
 }
@@ -81,7 +84,7 @@ bool ask_for_leaner_run(const wire::Spec& spec, wire::Tally& tally) {
 
 RootJob::RootJob(const Context& context, RunId run, const store::RootOrder& order,
                  std::shared_ptr<const code::Executable> executable, Time now)
-    : Job(context, run, make_spec(order, *executable), first_roster(context, order, now), now),
+    : Job(context, run, make_spec(order, *executable), first_roster(context, order, *executable, now), now),
       job_(Hash::from_bytes(order.job())),
       shared_executable_(std::move(executable)),
       largest_node_bytes_(order.largest_node_bytes()),
@@ -199,8 +202,9 @@ void RootJob::invite_more(const store::Stats& stats, Time now) {
   if (!tree().has_spread() || tree().roster().is_whole()) return;
   const bool lacks_memory =
       store::counter(stats, "spilled_bytes") + store::counter(stats, "tasks_evicted") > 0;
-  const double used_seconds =
-      store::counter(stats, "work_seconds") + store::counter(stats, "communicating_seconds");
+  const double used_seconds = store::counter(stats, "work_seconds") +
+                              store::counter(stats, "communicating_seconds") +
+                              store::counter(stats, "waiting_for_data_seconds");
   if (tree().invite(lacks_memory ? SIZE_MAX
                                  : context().settings.waves.next(tree().roster().size(), used_seconds))) {
     tree().pulse(now);

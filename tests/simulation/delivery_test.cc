@@ -44,7 +44,8 @@ class HotThunk : public testing::TestWithParam<const char*> {
 
   const Program program_ =
       Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/Crowd.hs", {GetParam(), "600"});
-  Trial trial_{program_, kNodes};
+  // As late in a job: every node is there, so every reader begins before any has had to wait.
+  Trial trial_{program_, kNodes, 200us, {}, 1, 1, {.first_nodes = kNodes}};
 };
 INSTANTIATE_TEST_SUITE_P(Binding, HotThunk, testing::Values("let", "top"));
 
@@ -63,6 +64,21 @@ TEST_P(HotThunk, IsEvaluatedOnceAndSpreadsAsATree) {
   EXPECT_LT(copy_bytes, 3 * kTableBytes);
   EXPECT_LE(from_evaluator, 8 * copy_bytes);
   EXPECT_LE(stats.more().at("max_node_contacts"), 64);
+}
+
+TEST(HotThunkAtTheStart, IsEvaluatedOnceAndSpreadsAsATreeWhileNodesAreInvited) {
+  const Program program = Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/Crowd.hs", {"let", "600"});
+  Trial trial(program, kNodes);
+  trial.finish();
+  EXPECT_EQ(trial.answer(), program.evaluate());
+  const store::Stats& stats = trial.stats();
+  EXPECT_EQ(stats.duplicate_evaluations(), 0);
+  ASSERT_GT(stats.nodes_used(), kNodes / 2);
+  const uint64_t copy_bytes = stats.graph_bytes_sent() / stats.nodes_used();
+  EXPECT_LT(copy_bytes, 3 * kTableBytes);
+  EXPECT_LE(stats.max_node_bytes_sent(), 8 * copy_bytes);
+  // Each wave gives a node some other neighbours.
+  EXPECT_LE(stats.more().at("max_node_contacts"), 96);
 }
 
 // Only the chain that the root waits on is probed for a loop.

@@ -21,8 +21,8 @@ inline void PrintTo(const Answer& answer, std::ostream* out) {  // NOLINT(readab
 class Trial : public Cluster {
  public:
   Trial(const Program& program, size_t nodes, Duration slice = 200us, const store::JobLimits& limits = {},
-        uint64_t seed = 1, size_t evaluators = 1)
-      : Cluster(seed, options(nodes, slice, evaluators), program) {
+        uint64_t seed = 1, size_t evaluators = 1, policy::Waves waves = {})
+      : Cluster(seed, options(nodes, slice, evaluators, waves), program) {
     submit(limits);
     start_ = network().now();
   }
@@ -44,12 +44,13 @@ class Trial : public Cluster {
   }
 
  private:
-  static ClusterOptions options(size_t nodes, Duration slice, size_t evaluators) {
+  static ClusterOptions options(size_t nodes, Duration slice, size_t evaluators, policy::Waves waves) {
     spdlog::set_level(spdlog::level::off);
     return {.nodes = nodes,
             .nodes_per_machine = 4,
             .settings = {.evaluators = evaluators,
                          .memory_limit_bytes = size_t{64} << 20,
+                         .waves = waves,
                          .nursery_bytes = 64 << 10,
                          .safe_points_per_run = 500},
             .slice = slice};
