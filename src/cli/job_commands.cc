@@ -28,6 +28,7 @@ struct Query {
   const CLI::App* parser = nullptr;
   std::string job;
   bool wait = false;
+  bool follows = false;
   bool json = false;
   std::string output;
   std::string output_dir;
@@ -81,6 +82,7 @@ void list_files(const store::Files& files, bool as_json) {
 }
 
 void result(store::Client& client, const Hash& job, const Query& query) {
+  if (query.follows) return follow_result_lines(client, job);
   if (query.wait) client.wait(job);
   if (query.lists_files) return list_files(client.saved(job).written(), query.json);
   if (query.json) return print_result_lines(client, job, query.output_dir);
@@ -268,6 +270,12 @@ void add_job_commands(CLI::App& app, const Arguments& arguments) {
   reading.parser.add_option("--file", reading.options->file, "Print one of those files")
       ->type_name("PATH")
       ->excludes("--output-dir", "--files", "--json");
+
+  reading.parser
+      .add_flag("--follow", reading.options->follows,
+                "With --json: print each row once it has ended, until all have")
+      ->needs("--json")
+      ->excludes("--files", "--file", "--output-dir");
 
   about(Jobs::kOne, app, "watch", "Preview a job's output so far, and follow it", "  lazuli watch $job",
         watch);

@@ -35,6 +35,22 @@ std::string line_of(const store::JobStatus& row, std::string_view output) {
   return json_text(line, -1) + '\n';
 }
 
+class RowTally {
+ public:
+  void add(const store::JobStatus& row) {
+    ++count_;
+    if (row.state() != store::SAVED) ++unsaved_;
+  }
+  void require_saved() const {
+    if (unsaved_ > 0)
+      throw ExitError(kFailed, fmt::format("{} of the sweep's {} rows are not saved", unsaved_, count_));
+  }
+
+ private:
+  size_t count_ = 0;
+  size_t unsaved_ = 0;
+};
+
 // A temporary cluster is about to go, so the output must not depend on the folder.
 void write_and_print(const std::function<void()>& write, const std::function<void()>& print) {
   std::exception_ptr failure;
@@ -98,18 +114,14 @@ void print_result(store::Client& client, const Hash& job, const std::string& out
 
 void print_result_lines(store::Client& client, const Hash& job, const std::string& output_dir) {
   store::Spool lines;
-  size_t count = 0;
-  size_t unsaved = 0;
+  RowTally tally;
   const auto add = [&](const store::JobStatus& row, std::string_view output) {
     lines.append(line_of(row, output));
-    ++count;
-    if (row.state() != store::SAVED) ++unsaved;
+    tally.add(row);
   };
   if (store::is_sweep(job)) {
     give_rows(client, job, output_dir, add, [&] { lines.replay(print); });
-    if (unsaved > 0)
-      throw ExitError(kFailed, fmt::format("{} of the sweep's {} rows are not saved", unsaved, count));
-    return;
+    return tally.require_saved();
   }
   store::JobStatus status = client.status(job);
   // A row shows its own words, as among the others.
@@ -122,6 +134,20 @@ void print_result_lines(store::Client& client, const Hash& job, const std::strin
   write_and_print([&] { write_files(client, job, saved.written(), output_dir); },
                   [&] { lines.replay(print); });
   store::require_saved(status);
+}
+
+void follow_result_lines(store::Client& client, const Hash& job) {
+  if (!store::is_sweep(job)) {
+    client.wait(job);
+    return print_result_lines(client, job, {});
+  }
+  RowTally tally;
+  client.follow_rows(
+      job, [&](const store::JobStatus& row, std::string_view output, const store::Files& /*files*/) {
+        print(line_of(row, output));
+        tally.add(row);
+      });
+  tally.require_saved();
 }
 
 }  // namespace lazuli::cli

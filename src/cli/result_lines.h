@@ -11,5 +11,7 @@ void print_result(store::Client& client, const Hash& job, const std::string& out
 // Prints every line or none. Then it throws ExitError if any is not of a saved result. Each row's files go to
 // a folder with its number.
 void print_result_lines(store::Client& client, const Hash& job, const std::string& output_dir);
+// Prints each row's line once it has ended. Then it throws likewise.
+void follow_result_lines(store::Client& client, const Hash& job);
 
 }  // namespace lazuli::cli

@@ -172,6 +172,10 @@ void Client::pages(const Hash& job, const Files& files, const Sink& sink) {
 
 void Client::rows(const Hash& sweep, const RowSink& sink) { impl_->run(impl_->session().rows(sweep, sink)); }
 
+void Client::follow_rows(const Hash& sweep, const RowSink& sink) {
+  impl_->run(impl_->session().follow_rows(sweep, sink));
+}
+
 JobStatus Client::watch(const Hash& job, const Sink& sink, const Observer& observer) {
   return impl_->run(impl_->session().watch(job, sink, observer));
 }

@@ -107,6 +107,8 @@ class Client {
   void pages(const Hash& job, const Files& files, const Sink& sink);
   // Gives a sweep's rows in order, each as it is now, with its whole result if it is saved.
   void rows(const Hash& sweep, const RowSink& sink);
+  // Gives each once it has ended, and outlasts any outage of the store.
+  void follow_rows(const Hash& sweep, const RowSink& sink);
   // Like wait(), but also gives `sink` the job's output so far, and then as it comes.
   JobStatus watch(const Hash& job, const Sink& sink, const Observer& observer);
   // What was submitted, with the whole program.

@@ -22,6 +22,7 @@ inline constexpr size_t kMaxArgumentBytes = size_t{1} << 20;  // All arguments t
 inline constexpr size_t kMaxKeyBytes = 1024;                  // And of a label.
 inline constexpr uint64_t kMaxInputBytes = uint64_t{4} << 30;
 inline constexpr size_t kMaxRows = 1'000'000;  // Of a sweep.
+inline constexpr size_t kMostRowsInReply = 1024;
 inline constexpr size_t kMaxRowsBytes = size_t{64} << 20;
 inline constexpr size_t kMaxDataOfJob = 64;  // Names.
 // Before compression, and with its files. Its manifest then has 36 MB.

@@ -44,6 +44,7 @@ class Session : public net::Process {
   Task<> result(Hash job, Client::Sink sink);
   Task<> download(Hash job, ChunkWriter::Stream stream, Manifest manifest, Client::Sink sink);
   Task<> rows(Hash sweep, Client::RowSink sink);
+  Task<> follow_rows(Hash sweep, Client::RowSink sink);
   Task<JobStatus> watch(Hash job, Client::Sink sink, Client::Observer observer);
   Task<std::string> trace(Hash job);
   Task<JobList> list(JobFilter filter = {});
@@ -76,6 +77,8 @@ class Session : public net::Process {
   Task<> complete(Push& push);
   Task<> append(ChunkWriter& writer, const Reader& read);
   Task<Manifest> upload(const Submission& submission, std::string nonce);
+  // Gives the sink the first of those rows, and as many after it as the reply has.
+  Task<Reply> some_rows(Hash sweep, std::span<const uint32_t> numbers, const Client::RowSink& sink);
   Task<> upload_pages(std::vector<std::string> pages, std::string nonce);
   Task<> discard_upload(std::string nonce);
   Task<> try_briefly(Request request);

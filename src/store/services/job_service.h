@@ -32,7 +32,7 @@ class JobService {
 
   Task<Reply> status(const net::Identity& identity, const GetStatus& request);
   Task<Reply> list(const net::Identity& identity, const Page& page);
-  // Some rows of a sweep, in order. `more` means that others follow.
+  // Some rows of a sweep, in order. `more` means that the last of them is not the sweep's.
   Task<Reply> rows(const net::Identity& identity, const GetRows& request);
   Task<Reply> result_chunk(const net::Identity& identity, const GetChunk& request);
   // The job's status, and some of what it has printed after the offset. `more` means that some is on its way.

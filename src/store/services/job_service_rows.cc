@@ -6,7 +6,6 @@
 namespace lazuli::store {
 namespace {
 
-constexpr uint32_t kMostRowsInReply = 1024;
 constexpr uint64_t kReplyBytes = uint64_t{2} << 20;
 
 }  // namespace
@@ -58,18 +57,22 @@ Task<Reply> JobService::report_sweep(Hash id, const JobView& seen, bool waiting)
 Task<Reply> JobService::rows(const net::Identity& identity, const GetRows& request) {
   const Hash id = Hash::from_bytes(request.sweep());
   JobRecord sweep = (co_await look_up(identity, id, request.followed())).job.value();
-  const uint32_t first = request.first();
+  const uint32_t first = request.numbers().empty() ? 0 : request.numbers(0);
   if (!is_sweep(id) || first == 0 || first > row_count(sweep.rows()))
     reject("job {} has no such row", id.hex());
   const int page = page_of(sweep.rows(), first);
   const RowPage words = co_await read_page(quorum_, sweep, page);
 
   std::vector keys{tombstone_key(id), key_of(Kind::kOutcome, id)};
-  uint32_t end = first;
-  for (uint64_t bytes = 0;
-       end <= sweep.rows().last_rows(page) && end - first < kMostRowsInReply && bytes < kReplyBytes; ++end) {
+  std::vector<uint32_t> numbers;
+  uint64_t bytes = 0;
+  for (const uint32_t number : request.numbers()) {
+    if (number < first || number > sweep.rows().last_rows(page) || numbers.size() == kMostRowsInReply ||
+        bytes >= kReplyBytes)
+      break;
+    numbers.push_back(number);
     const std::optional<Record> known =
-        ledger_.summary(keys.emplace_back(key_of(Kind::kOutcome, row_id(id, end))));
+        ledger_.summary(keys.emplace_back(key_of(Kind::kOutcome, row_id(id, number))));
     bytes += known ? known->value_bytes() : kReplyBytes / kMostRowsInReply;
   }
   View view = co_await quorum_.read(std::move(keys));
@@ -81,9 +84,9 @@ Task<Reply> JobService::rows(const net::Identity& identity, const GetRows& reque
   if (!unshared.empty()) co_await quorum_.write(std::move(unshared));
 
   Reply reply;
-  reply.set_more(end <= row_count(sweep.rows()));
+  reply.set_more(numbers.back() < row_count(sweep.rows()));
   const std::optional<Outcome> common = outcome_in(view.find(Kind::kOutcome, id));
-  for (uint32_t number = first; number < end; ++number) {
+  for (const uint32_t number : numbers) {
     const Hash row = row_id(id, number);
     std::optional<Outcome> outcome = outcome_in(view.find(Kind::kOutcome, row));
     if (!outcome) outcome = common;

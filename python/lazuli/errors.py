@@ -1,0 +1,28 @@
+"""What the client raises."""
+
+
+class Error(Exception):
+    """The command failed, as when a program does not compile."""
+
+
+class Unavailable(Error):
+    """The cluster refused, or could not be reached. A job that was being submitted never runs."""
+
+
+class OutcomeUnknown(Error):
+    """Contact was lost while submitting. Submit the same with `key=error.key` to get that job."""
+
+    @property
+    def key(self) -> str:
+        return str(self).rpartition("repeat the command with --id ")[2]
+
+
+class JobFailed(Error):
+    """`kind` is the job's `failure_kind`: "error" for the program's own, or "time", "cpu", "memory" and so on."""
+
+    def __init__(self, message: str, kind: str) -> None:
+        super().__init__(message, kind)
+        self.kind = kind
+
+    def __str__(self) -> str:
+        return str(self.args[0])
