@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "store/node_link_impl.h"
+#include "store/row_ids.h"
 
 namespace lazuli::store {
 namespace {
@@ -566,12 +567,22 @@ std::shared_ptr<void> NodeLink::share_wait(const Hash& job) { return impl_->begi
 
 void NodeLink::read_input(const Hash& job, uint64_t index,
                           std::function<void(std::optional<std::string>)> done) {
+  std::optional<SharedInput::Key> key;
+  if (const Impl::RootPointer root = impl_->running(job); root && is_row(job))
+    key = {root->order.epoch(), submission_of(job), index};
+  if (std::optional<std::string> kept = key ? impl_->shared_input_.find(*key) : std::nullopt) {
+    impl_->executor_.after(
+        {}, [done = std::move(done), kept = std::move(kept)]() mutable { done(std::move(kept)); });
+    return;
+  }
   Request request;
   request.mutable_get_input()->set_job(bytes_of(job));
   request.mutable_get_input()->set_index(index);
-  impl_->executor_.spawn(impl_->fetch(job, std::move(request), [done = std::move(done)](auto data) {
-    done(data ? std::optional(std::move(data->at(0))) : std::nullopt);
-  }));
+  impl_->executor_.spawn(
+      impl_->fetch(job, std::move(request), [this, key, done = std::move(done)](auto data) {
+        if (data && key) impl_->shared_input_.keep(*key, data->at(0));
+        done(data ? std::optional(std::move(data->at(0))) : std::nullopt);
+      }));
 }
 
 void NodeLink::read_data(const Hash& job, const DataVersion& data, const std::string& hash,

@@ -8,6 +8,7 @@
 #include "store/membership.h"
 #include "store/node_link.h"
 #include "store/result_writer.h"
+#include "store/shared_input.h"
 #include "store/witness.h"
 
 namespace lazuli::store {
@@ -112,6 +113,7 @@ class NodeLink::Impl {
   std::map<Hash, RootPointer> roots_;
   std::map<Hash, RootPointer> ended_;   // Until their remains are stored.
   std::multimap<Hash, Time> fetching_;  // By job, since when.
+  SharedInput shared_input_{executor_};
   Witness witness_;
   Time measured_at_;
   Duration busy_at_measure_{};

@@ -54,7 +54,7 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
       users_(executor_, random_, ledger_, merger_, quorum_, dispatcher_, pushes_, data_, allowances_),
       submissions_(rpc_, peers_, ledger_, merger_, quorum_, {quorum_, executor_, random_}, code_, dispatcher_,
                    modules_, shares_, data_, clock_),
-      jobs_(executor_, ledger_, merger_, quorum_, dispatcher_, shares_, witnesses_, index_) {}
+      jobs_(ledger_, merger_, quorum_, dispatcher_, shares_, witnesses_, index_) {}
 
 void Replica::on_message(net::Message message, Time now) {
   executor_.set_now(now);

@@ -77,7 +77,7 @@ class Replica : public net::Process {
   Roster roster_;
   Allowances allowances_{executor_, ledger_, roster_, clock_};
   DiskShares shares_;
-  JobIndex index_{executor_, ledger_};
+  JobIndex index_{executor_, ledger_, quorum_};
   WitnessService witnesses_{executor_, ledger_, quorum_, loss_alarm_};
   CodeService code_;
   Dispatcher dispatcher_;

@@ -35,8 +35,8 @@ std::optional<JobState> JobIndex::Entry::final_state() const {
   return counts.failed() > 0 ? FAILED : CANCELLED;
 }
 
-JobIndex::JobIndex(Executor& executor, Ledger& ledger)
-    : executor_(executor), ledger_(ledger), resting_(executor) {
+JobIndex::JobIndex(Executor& executor, Ledger& ledger, Quorum& quorum)
+    : executor_(executor), ledger_(ledger), keys_(executor, ledger, quorum), resting_(executor) {
   executor_.spawn(follow());
 }
 
@@ -59,6 +59,7 @@ bool JobIndex::read_page() {
     entries_.clear();
     by_time_.clear();
     users_.clear();
+    keys_.clear();
   }
   const std::vector<Record> page = ledger_.log(position_, kPageRecords);
   for (const Record& summary : page) {
@@ -84,6 +85,7 @@ void JobIndex::note(const Record& summary) {
     return;
   }
   const auto job = decode<JobRecord>(record->value());
+  keys_.note(kind, id, job);
   Entry& entry = entries_[id];
   by_time_.erase({entry.submitted_unix_ms, id});
   if (kind == Kind::kJob) {

@@ -12,7 +12,7 @@
 #include <string>
 #include <vector>
 
-#include "store/services/job_records.h"
+#include "store/services/key_index.h"
 
 namespace lazuli::store {
 
@@ -51,7 +51,7 @@ class JobIndex {
   using Place = std::pair<uint64_t, Hash>;
   static constexpr Place kAfterAll{UINT64_MAX, {}};
 
-  JobIndex(Executor& executor, Ledger& ledger);
+  JobIndex(Executor& executor, Ledger& ledger, Quorum& quorum);
 
   // Has the log read soon.
   void on_stored() { resting_.set(true); }
@@ -63,6 +63,7 @@ class JobIndex {
   [[nodiscard]] const Entry* find(const Hash& id) const;
   // From the newest job that was submitted before that place, for as long as `visit` returns true.
   void visit_before(const Place& place, const std::function<bool(const Place&, const Entry&)>& visit) const;
+  KeyIndex& keys() { return keys_; }
   // Of the jobs that have been deleted.
   [[nodiscard]] const std::map<std::string, Usage::Account>& users() const { return users_; }
 
@@ -75,6 +76,7 @@ class JobIndex {
 
   Executor& executor_;
   Ledger& ledger_;
+  KeyIndex keys_;
   Future<bool> resting_;
   uint64_t life_ = 0;
   uint64_t position_ = 0;

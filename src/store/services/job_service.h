@@ -8,7 +8,6 @@
 #include "store/services/disk_shares.h"
 #include "store/services/dispatcher.h"
 #include "store/services/job_index.h"
-#include "store/services/key_index.h"
 #include "store/services/witness_service.h"
 
 namespace lazuli::store {
@@ -19,16 +18,15 @@ inline bool may_see(const net::Identity& identity, const JobRecord& job) {
 
 class JobService {
  public:
-  JobService(Executor& executor, Ledger& ledger, Merger& merger, Quorum& quorum, Dispatcher& dispatcher,
-             DiskShares& shares, WitnessService& witnesses, JobIndex& index)
+  JobService(Ledger& ledger, Merger& merger, Quorum& quorum, Dispatcher& dispatcher, DiskShares& shares,
+             WitnessService& witnesses, JobIndex& index)
       : ledger_(ledger),
         merger_(merger),
         quorum_(quorum),
         dispatcher_(dispatcher),
         shares_(shares),
         witnesses_(witnesses),
-        index_(index),
-        keys_(executor, ledger, quorum) {}
+        index_(index) {}
 
   Task<Reply> status(const net::Identity& identity, const GetStatus& request);
   Task<Reply> list(const net::Identity& identity, const Page& page);
@@ -98,7 +96,6 @@ class JobService {
   DiskShares& shares_;
   WitnessService& witnesses_;
   JobIndex& index_;
-  KeyIndex keys_;
 };
 
 }  // namespace lazuli::store

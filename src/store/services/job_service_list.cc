@@ -43,7 +43,8 @@ Task<std::vector<Hash>> JobService::find_named(const net::Identity& identity, co
     reply.set_more(ids.size() == kListPageJobs);
     co_return ids;
   }
-  for (const Record& summary : co_await keys_.find(identity, page.key())) {
+  co_await index_.update();
+  for (const Record& summary : co_await index_.keys().find(identity, page.key())) {
     const Hash id = folder_of(summary.key());
     if (kind_of(summary.key()) == Kind::kJob) {
       if (id > after) ids.push_back(id);
@@ -53,7 +54,7 @@ Task<std::vector<Hash>> JobService::find_named(const net::Identity& identity, co
       reply.add_ids_of_deleted(bytes_of(id));
     }
   }
-  reply.set_has_forgotten_keys(keys_.has_forgotten_keys(identity));
+  reply.set_has_forgotten_keys(index_.keys().has_forgotten_keys(identity));
   std::ranges::sort(ids);
   co_return ids;
 }

@@ -51,29 +51,18 @@ bool KeyIndex::has_forgotten_keys(const net::Identity& asker) const {
   return (has_unknown_users && asker.serial >= kLeastOldSerial) || users_of_keyless_.contains(asker.user);
 }
 
-bool KeyIndex::read_page() {
-  if (std::exchange(life_, ledger_.life()) != ledger_.life()) {
-    position_ = 0;
-    jobs_.clear();
-    keyless_.clear();
-    users_of_keyless_.clear();
-    empty_tombstones_.clear();
-    uploads_.clear();
-  }
-  const std::vector<Record> page = ledger_.log(position_, kPageRecords);
-  for (const Record& summary : page) {
-    const Kind kind = kind_of(summary.key());
-    if (kind == Kind::kJob || kind == Kind::kTombstone) {
-      if (const auto job = ledger_.get_as<JobRecord>(summary.key())) {
-        const Hash id = folder_of(summary.key());
-        add(job->key(), id);
-        if (kind == Kind::kJob && job->key().empty()) keyless_[id] = job->user();
-        if (kind == Kind::kTombstone) note_tombstone(id, *job);
-      }
-    }
-    position_ = summary.position();
-  }
-  return page.size() == kPageRecords;
+void KeyIndex::clear() {
+  jobs_.clear();
+  keyless_.clear();
+  users_of_keyless_.clear();
+  empty_tombstones_.clear();
+  uploads_.clear();
+}
+
+void KeyIndex::note(Kind kind, const Hash& id, const JobRecord& job) {
+  add(job.key(), id);
+  if (kind == Kind::kJob && job.key().empty()) keyless_[id] = job.user();
+  if (kind == Kind::kTombstone) note_tombstone(id, job);
 }
 
 Task<> KeyIndex::try_on_keyless(const net::Identity& asker, const std::string& key) {
@@ -105,7 +94,6 @@ Task<> KeyIndex::try_on_keyless(const net::Identity& asker, const std::string& k
 
 Task<std::vector<Record>> KeyIndex::find(const net::Identity& asker, std::string key) {
   const uint64_t life = ledger_.life();
-  while (read_page()) co_await executor_.sleep(kPagePause);
   co_await try_on_keyless(asker, key);
   if (life != ledger_.life()) unavailable("a replica's disk is damaged");
   std::vector<Record> summaries;

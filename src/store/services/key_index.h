@@ -1,4 +1,4 @@
-// Finds jobs by their --id keys. It follows this replica's log, but only when it is asked. One thread.
+// Finds jobs by their --id keys. The JobIndex feeds it. One thread.
 //
 // Releases up to 0.2.0 did not store a job's key. But the id is a hash of the key and of what was stored, so
 // each look-up tries its key on those jobs. A key that fits is added to the job's record.
@@ -23,15 +23,17 @@ class KeyIndex {
   KeyIndex(Executor& executor, Ledger& ledger, Quorum& quorum)
       : executor_(executor), ledger_(ledger), quorum_(quorum) {}
 
+  // The job's record, or its tombstone.
+  void note(Kind kind, const Hash& id, const JobRecord& job);
+  void clear();
+
   // Summaries of the records, or else the tombstones, of the jobs with the key. They include all of the
-  // asker's that this replica had at the call, and may include others'. Throws StoreError.
+  // asker's that it had been told of at the call, and may include others'. Throws StoreError.
   Task<std::vector<Record>> find(const net::Identity& asker, std::string key);
   // After find(): whether a deleted job of the asker's may have had a key that is gone.
   [[nodiscard]] bool has_forgotten_keys(const net::Identity& asker) const;
 
  private:
-  // Returns whether more may follow.
-  bool read_page();
   void note_tombstone(const Hash& id, const JobRecord& remains);
   void add(const std::string& key, const Hash& id);
   Task<> try_on_keyless(const net::Identity& asker, const std::string& key);
@@ -39,8 +41,6 @@ class KeyIndex {
   Executor& executor_;
   Ledger& ledger_;
   Quorum& quorum_;
-  uint64_t life_ = 0;
-  uint64_t position_ = 0;
   absl::flat_hash_map<std::string, std::vector<Hash>> jobs_;  // Some have been deleted.
   std::map<Hash, std::string> keyless_;                       // With their users.
   std::set<std::string> users_of_keyless_;                    // Of those that have been deleted.

@@ -39,11 +39,11 @@ class Sweeps : public testing::Test {
   DataWorld world;
 };
 
-TEST_F(Sweeps, RunEachRowOnceWithFewWrites) {
+TEST_F(Sweeps, RunEachRowOnceWithFewRequests) {
   sweep = {.rows = 10'000, .failing = {5, 4000}, .with_chunks = {7, 5000}};
-  size_t saves = 0;
+  size_t requests = 0;
   tap_requests(world, [&](const net::Address&, const net::Message&, const Request& request) {
-    saves += request.has_save() || request.has_save_rows() ? 1 : 0;
+    requests += request.has_save() || request.has_save_rows() || request.has_get_input() ? 1 : 0;
     return true;
   });
   const Hash id = submit();
@@ -53,7 +53,7 @@ TEST_F(Sweeps, RunEachRowOnceWithFewWrites) {
   EXPECT_EQ(status.rows().failed(), 2);
   EXPECT_EQ(std::ranges::count(states(id), SAVED), 9998);
   EXPECT_EQ(starts(), 10'000);
-  EXPECT_LT(saves, 300);
+  EXPECT_LT(requests, 300);
   EXPECT_EQ(world.result(row_id(id, 5000)), sweep.output(5000));
   EXPECT_EQ(world.status(row_id(id, 4000)).error(), "divide by zero");
   EXPECT_THAT(exit_of([&] { world.status(row_id(id, 10'001)); }), HasSubstr("there is no job"));
