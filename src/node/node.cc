@@ -216,6 +216,7 @@ Time Node::step(Time now) {
   next = std::min({next, cores_.step(now), sweeper_.step(now), spare_sweeper_.step(now)});
   next = std::min(next, store_.step(now));
   remove_finished_jobs();
+  if (is_draining_ && !does_a_job_owe_snapshot()) hand_over_.begin(keeper_.tended_jobs());
   next = std::min({next, vault_.next_poll(now), spare_vault_.next_poll(now)});
   const bool is_any_due =
       std::ranges::any_of(jobs_, [](const auto& entry) { return entry.second->is_due(); });
@@ -302,8 +303,12 @@ void Node::drain(Time now) {
   for (const auto& [run, job] : jobs_) job->drain(now);
 }
 
-bool Node::owes_snapshot() const {
+bool Node::does_a_job_owe_snapshot() const {
   return std::ranges::any_of(jobs_, [](const auto& entry) { return entry.second->owes_snapshot(); });
+}
+
+bool Node::owes_snapshot() const {
+  return does_a_job_owe_snapshot() || (is_draining_ && !hand_over_.is_done());
 }
 
 bool Node::is_drained() const {

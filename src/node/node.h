@@ -18,6 +18,7 @@
 #include "node/context.h"
 #include "node/job.h"
 #include "node/root_job.h"
+#include "node/snapshots/hand_over.h"
 #include "node/snapshots/sweeper.h"
 
 namespace lazuli::node {
@@ -33,7 +34,7 @@ class Node : public net::Process, private store::NodeLink::Listener {
   // Leaves the cluster and takes no more work, but goes on with what it has.
   void drain(Time now);
   [[nodiscard]] bool is_drained() const;
-  // Whether a last snapshot still waits for this node.
+  // Whether a last snapshot still waits for this node, or its files for their heirs.
   [[nodiscard]] bool owes_snapshot() const;
   // Gives up whatever is left.
   void stop(Time now);
@@ -67,6 +68,7 @@ class Node : public net::Process, private store::NodeLink::Listener {
   bool make_way(const std::string& job, uint64_t attempt, Time now);
   Job& add(RunId run, std::unique_ptr<Job> job);
   void remove_finished_jobs();
+  [[nodiscard]] bool does_a_job_owe_snapshot() const;
   // Also tells the job whether it is crowded.
   size_t room_for(Job& job) const;
   [[nodiscard]] size_t room_for_copy(size_t used_bytes) const;
@@ -83,6 +85,7 @@ class Node : public net::Process, private store::NodeLink::Listener {
   Keeper keeper_{transport_, partners_, {&vault_, &spare_vault_}};
   Sweeper sweeper_{vault_, store_, transport_.self().incarnation.low};
   Sweeper spare_sweeper_{spare_vault_, store_, transport_.self().incarnation.low};
+  HandOver hand_over_{vault_.is_shared() ? spare_vault_ : vault_, partners_};
   CoreShares cores_;
   Context context_;
   std::map<RunId, std::unique_ptr<Job>> jobs_;

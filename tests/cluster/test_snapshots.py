@@ -135,6 +135,20 @@ def test_a_large_job_outlives_its_root_and_that_ones_disk_with_no_shared_folder(
     assert (stats["rollbacks"], stats["restarts"]) == (1, 0)
 
 
+def test_a_stopped_job_outlives_every_disk_if_the_nodes_leave_in_turn(make_cluster, program):
+    cluster = make_cluster(4, "--threads=1", "--node-memory=1G", "--snapshots=", LAZULI_SMALL_PART_BYTES=1000)
+    command = [program(COUNTING), "--", 500_000, 600]
+    job = cluster.submit("--time-limit=150", *command)
+    await_snapshot(cluster, job, least_bytes=10_000_000)
+    cluster.ok("cancel", job)
+    for name in cluster.node_names():
+        replace_nodes(cluster, signal.SIGTERM, name)
+    heir = cluster.ok("resume", job, "--time-limit=150").strip()
+    assert cluster.ok("result", "--wait", heir) == cluster.ok("eval", *command)
+    assert "starts from main" not in cluster.ok("log", heir)
+    assert cluster.status(heir)["stats"]["restarts"] == 0
+
+
 def test_status_says_when_progress_would_not_outlive_the_nodes(make_cluster, program):
     cluster = make_cluster(1, "--threads=1", "--node-memory=1G", "--snapshots=")
     job = cluster.submit("--time-limit=150", program(COUNTING), "--", 3_000_000, 100_000)

@@ -432,6 +432,59 @@ TEST_F(LateNode, HoldsUpNoCutByGoingBackToItsParent) {
   EXPECT_TRUE(site_.await_commits(2));
 }
 
+// As when a node is drained, and its machine is then taken away.
+void replace_with_notice(SnapshotSite& site, size_t leaver, size_t successor) {
+  site.start_node(successor);
+  site.network().run_for(1s);
+  site.drain(leaver);
+  const auto may_go = [&] { return !site.node(leaver)->node().owes_snapshot(); };
+  EXPECT_TRUE(site.network().run_until(may_go, site.network().now() + 5s));
+  site.network().crash(site.address(leaver));
+  fs::remove_all(site.folder() / fmt::format("node{}", leaver));
+}
+
+std::map<std::string, std::vector<fs::path>> copies_by_name(const SnapshotSite& site) {
+  std::map<std::string, std::vector<fs::path>> copies;
+  for (const fs::path& file : site.files()) copies[file.filename()].push_back(file);
+  return copies;
+}
+
+TEST(Heirs, KeepTheFilesOfAStoppedJobWhileAllNodesAreReplacedTwiceAndDoNotMultiplyThem) {
+  constexpr size_t kNodes = 9;
+  SnapshotSite site(long_sparks(), {.nodes = kNodes});
+  ASSERT_TRUE(site.await_commits(3));
+  site.cancel();
+  site.run_for(1min);
+  site.network().run_for(1s);
+  const auto before = copies_by_name(site);
+  ASSERT_GE(before.size(), kNodes);
+  for (size_t leaver = 0; leaver < 2 * kNodes; ++leaver) replace_with_notice(site, leaver, kNodes + leaver);
+  const auto after = copies_by_name(site);
+  EXPECT_EQ(after.size(), before.size());
+  for (const auto& [name, copies] : after) {
+    EXPECT_GE(copies.size(), 2) << name;
+    EXPECT_LT(copies.size(), kNodes - 2) << name;
+  }
+}
+
+TEST(Heirs, KeepTheirOwnCopyIfTheLeaversHasBeenEmptied) {
+  SnapshotSite site(long_sparks(), {.nodes = 2});
+  ASSERT_TRUE(site.await_commits(3));
+  site.cancel();
+  site.run_for(1min);
+  for (const fs::path& file : site.files()) {
+    if (file.string().find("/node0/") != std::string::npos) replace_file(file, "");
+  }
+  replace_with_notice(site, 0, 2);
+  size_t sound_files = 0;
+  for (const fs::path& file : site.files()) {
+    if (file.string().find("/node1/") == std::string::npos) continue;
+    EXPECT_GT(fs::file_size(file), 0);
+    ++sound_files;
+  }
+  EXPECT_GT(sound_files, 0);
+}
+
 TEST(Sweeping, ASharedFolderKeepsFewFilesThoughTheRootHasNone) {
   const auto only_late_ones_share = [](size_t node, node::Settings& settings) {
     settings.snapshots.vault.is_shared = node > 0;

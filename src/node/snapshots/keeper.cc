@@ -55,8 +55,7 @@ struct Keeper::Spreading {
 };
 
 void Keeper::serve(const net::Peer& from, wire::PartRequest request, OnReply done) {
-  if (request.name().empty() || request.name().find_first_not_of("0123456789abcdef-") != std::string::npos)
-    throw Error("malformed message: it names no part of a snapshot");
+  if (!is_file_name(request.name())) throw Error("malformed message: it names no part of a snapshot");
   const Vault::File file{Hash::from_bytes(request.job()), request.name()};
   const Hash hash = Hash::from_bytes(request.hash());
   for (const wire::KeptFiles& kept : request.kept()) remove_unkept(file.job, kept, request.sweeps_shared());
@@ -80,9 +79,12 @@ void Keeper::serve(const net::Peer& from, wire::PartRequest request, OnReply don
           },
           std::move(done));
     case wire::PartRequest::kSpread:
+      if (is_draining_) tended_jobs_.insert(file.job);
       return spread({file, hash, request.spread()}, request, std::move(done));
     case wire::PartRequest::kKeep:
       return keep(from, {file, hash, request.keep()}, std::move(done));
+    case wire::PartRequest::kInherit:
+      return inherit(from, {file, hash, kNoTurn}, std::move(done));
     case wire::PartRequest::BODY_NOT_SET:
       throw Error("empty message about a part of a snapshot");
   }
@@ -221,6 +223,13 @@ void Keeper::keep(const net::Peer& source, const Finished& file, OnReply done) {
         answer(copied);
       });
     });
+  });
+}
+
+void Keeper::inherit(const net::Peer& source, const Finished& file, OnReply done) {
+  if (is_draining_) return done(refusal_for("it is leaving too"));
+  vaults_.front()->identify(file.file, [=, this, done = std::move(done)](const std::optional<Hash>& own) {
+    own ? done({}) : keep(source, file, done);
   });
 }
 

@@ -9,6 +9,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "node/snapshots/partners.h"
@@ -28,6 +29,8 @@ class Keeper {
   void on_peer_lost(const net::Peer& peer);
   // From now on its copies do not count towards those that a file should have.
   void drain() { is_draining_ = true; }
+  // Those that have had a file spread since then. Their last snapshots do not count on this disk.
+  [[nodiscard]] const std::set<Hash>& tended_jobs() const { return tended_jobs_; }
   void remove_unkept(const Hash& job, const wire::KeptFiles& kept, bool also_if_shared);
 
  private:
@@ -54,6 +57,7 @@ class Keeper {
   void spread(const Finished& file, wire::PartRequest request, OnReply done);
   void ask_next_partner(const std::shared_ptr<Spreading>& spreading);
   void keep(const net::Peer& source, const Finished& file, OnReply done);
+  void inherit(const net::Peer& source, const Finished& file, OnReply done);
   void copy(const net::Peer& source, wire::PartRequest read, const Target& target, const OnReply& done);
 
   net::Transport& transport_;
@@ -62,6 +66,7 @@ class Keeper {
   std::map<Key, std::pair<Target, net::Watch>> writing_;
   std::map<Key, std::vector<OnReply>> copying_;
   bool is_draining_ = false;
+  std::set<Hash> tended_jobs_;
 };
 
 }  // namespace lazuli::node

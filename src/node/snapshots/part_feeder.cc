@@ -66,7 +66,7 @@ void PartFeeder::read_next() {
     return;
   }
   if (file.nodes.empty()) {
-    file.nodes = context_.partners.likely_keepers(file.last_known);
+    file.nodes = context_.partners.likely_keepers(file.record.file(), file.last_known);
     std::ranges::stable_partition(file.nodes,
                                   [&](const net::Peer& node) { return !unreachable_.contains(node); });
     if (file.record.keepers().empty() && context_.vault.is_shared())

@@ -42,14 +42,15 @@ Hash extend_hash(const Hash& so_far, std::string_view sealed) {
 }
 
 template <typename IsWanted>
-Portion walk(const fs::path& path, const Hash& key, const Hash& expected, Bookmark at, IsWanted is_wanted) {
+Portion walk(const fs::path& path, const Hash& key, const std::optional<Hash>& expected, Bookmark& at,
+             IsWanted is_wanted) {
   const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   if (!file.valid() && (errno == ENOENT || errno == ENOTDIR)) throw LackingFile("{}", system_reason());
   if (!file.valid()) throw Error("{}", system_reason());
   Portion portion;
   for (const int64_t start = at.offset; at.offset - start < kPortionBytes; ++at.pieces) {
     const std::string head = read_at(file, at.offset, sizeof(uint64_t), /*may_end=*/true);
-    if (head.empty() && at.hash != expected)
+    if (head.empty() && expected && at.hash != expected)
       throw LackingFile("it is not the part that the job's record names");
     if (head.empty()) return portion;
     const uint64_t size = ByteReader(head).word();
@@ -72,11 +73,23 @@ Portion walk(const fs::path& path, const Hash& key, const Hash& expected, Bookma
 
 }  // namespace
 
+bool is_file_name(std::string_view name) {
+  return !name.empty() && name.find_first_not_of("0123456789abcdef-") == std::string_view::npos;
+}
+
+Hash hash_of_file(const fs::path& path) {
+  Bookmark at;
+  while (walk(path, {}, std::nullopt, at, [](const Bookmark& /*piece*/) { return false; }).next) {
+  }
+  return at.hash;
+}
+
 Portion read_portion(const Twins& paths, const Hash& key, const Hash& hash, Bookmark at) {
   std::exception_ptr failure;
   for (const fs::path& path : paths) {
     try {
-      return walk(path, key, hash, at, [](const Bookmark& /*piece*/) { return true; });
+      Bookmark moved = at;
+      return walk(path, key, hash, moved, [](const Bookmark& /*piece*/) { return true; });
     } catch (const LackingFile&) {
       if (!failure) failure = std::current_exception();
     } catch (const Error&) {
@@ -91,7 +104,10 @@ Portion check_portion(const Twins& paths, const Hash& key, const Hash& hash, Boo
     return turn != kNoTurn && (piece.offset < kPortionBytes || (piece.pieces + turn) % kTurnsToCheckAll == 0);
   };
   Portion checked;
-  for (const fs::path& path : paths) checked.next = walk(path, key, hash, at, has_turn).next;
+  for (const fs::path& path : paths) {
+    Bookmark moved = at;
+    checked.next = walk(path, key, hash, moved, has_turn).next;
+  }
   return checked;
 }
 

@@ -34,6 +34,11 @@ struct Portion {
 // The copies of one file in one folder. There is at least one.
 using Twins = std::vector<std::filesystem::path>;
 
+bool is_file_name(std::string_view name);
+
+// By its tags alone, so it may be damaged or unfinished all the same.
+Hash hash_of_file(const std::filesystem::path& path);
+
 // From the first in which it is sound. It is lacking only if it is in all.
 Portion read_portion(const Twins& paths, const Hash& key, const Hash& hash, Bookmark at);
 

@@ -1,6 +1,11 @@
 #include "node/snapshots/partners.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <ranges>
+#include <set>
+#include <tuple>
 
 #include "policy/snapshots.h"
 #include "store/encoding.h"
@@ -69,9 +74,37 @@ Partners::Choice Partners::choose() const {
   return choice;
 }
 
-std::deque<net::Peer> Partners::likely_keepers(const std::vector<net::Peer>& last_known) const {
-  std::deque nodes(store_.members().begin(), store_.members().end());
-  std::erase(nodes, transport_.self());
+std::deque<net::Peer> Partners::in_order_of_heirs(std::string_view file_name) const {
+  const auto lot_of = [&](uint32_t number) {
+    return Hash::of(fmt::format("{} {}", file_name, number)).prefix();
+  };
+  std::map<std::tuple<uint64_t, uint64_t, net::Peer>, net::Peer> ranked;
+  for (const net::Peer& node : store_.members()) {
+    if (node != transport_.self()) ranked[{lot_of(node.address.ip), lot_of(node.address.port), node}] = node;
+  }
+  const auto nodes = std::views::values(ranked);
+  return {nodes.begin(), nodes.end()};
+}
+
+// As with partners, every node of a lone machine counts as one.
+Partners::Choice Partners::choose_heirs(std::string_view file_name) const {
+  constexpr size_t kSpareCandidates = 3;
+  Choice choice{choose().wanted + 1, in_order_of_heirs(file_name)};
+  const auto is_elsewhere = [&](const net::Peer& node) {
+    return node.address.ip != transport_.self().address.ip;
+  };
+  if (std::ranges::any_of(choice.candidates, is_elsewhere)) {
+    std::set<uint32_t> machines{transport_.self().address.ip};
+    std::erase_if(choice.candidates,
+                  [&](const net::Peer& node) { return !machines.insert(node.address.ip).second; });
+  }
+  choice.candidates.resize(std::min(choice.candidates.size(), choice.wanted + kSpareCandidates));
+  return choice;
+}
+
+std::deque<net::Peer> Partners::likely_keepers(std::string_view file_name,
+                                               const std::vector<net::Peer>& last_known) const {
+  std::deque<net::Peer> nodes = in_order_of_heirs(file_name);
   std::ranges::stable_sort(nodes, std::greater{}, [&](const net::Peer& node) {
     const auto machine_of = [](const net::Peer& peer) { return peer.address.ip; };
     return std::pair(std::ranges::count(last_known, node.address, &net::Peer::address),

@@ -36,14 +36,20 @@ class Partners {
 
   // For this node's files.
   [[nodiscard]] Choice choose() const;
+  // For a file of this node as it leaves: see Note [Heirs].
+  [[nodiscard]] Choice choose_heirs(std::string_view file_name) const;
   // This node and then all others, the likeliest first. One that has been started again is another peer.
-  [[nodiscard]] std::deque<net::Peer> likely_keepers(const std::vector<net::Peer>& last_known) const;
+  [[nodiscard]] std::deque<net::Peer> likely_keepers(std::string_view file_name,
+                                                     const std::vector<net::Peer>& last_known) const;
 
   // Throws Error on a malformed one.
   void on_message(const net::Peer& from, wire::PartMessage message);
   void on_peer_lost(const net::Peer& peer);
 
  private:
+  // The other members.
+  [[nodiscard]] std::deque<net::Peer> in_order_of_heirs(std::string_view file_name) const;
+
   struct Call {
     net::Watch watch;
     OnReply done;

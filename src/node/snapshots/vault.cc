@@ -39,6 +39,18 @@ std::vector<fs::path> entries_of(const fs::path& folder) {
   return paths;
 }
 
+std::vector<Hash> jobs_in(const fs::path& folder) {
+  std::vector<Hash> jobs;
+  for (const fs::path& path : entries_of(folder)) {
+    try {
+      jobs.push_back(Hash::from_hex(path.filename().string()));
+    } catch (const Error&) {
+      spdlog::debug("{} is no job's folder", path.string());
+    }
+  }
+  return jobs;
+}
+
 // Nodes that began at once may each have made one.
 std::vector<uint64_t> marks_of(const Vault::Options& options) {
   std::vector<uint64_t> marks;
@@ -201,6 +213,20 @@ void Vault::check_from(const File& file, const Hash& hash, uint32_t turn, const 
       });
 }
 
+void Vault::identify(const File& file, const std::function<void(std::optional<Hash>)>& done) {
+  const auto refuse = [done] { done(std::nullopt); };
+  if (!exists()) return queue_.defer(refuse);
+  queue_.run(
+      [path = paths_of(file).front(), done, refuse]() -> DiskQueue::Next {
+        try {
+          return [done, hash = hash_of_file(path)] { done(hash); };
+        } catch (const Error&) {
+          return refuse;
+        }
+      },
+      refuse);
+}
+
 void Vault::remove_if(const Hash& job, std::function<bool(const std::string&)> is_old) {
   if (!exists()) return;
   queue_.run([folders = cluster_folders_, job, is_old = std::move(is_old)] {
@@ -227,16 +253,23 @@ void Vault::list_jobs(const std::function<void(std::vector<Hash>)>& done) {
   queue_.run(
       [folders = cluster_folders_, done] {
         std::vector<Hash> jobs;
-        for (const fs::path& folder : folders) {
-          for (const fs::path& path : entries_of(folder)) {
-            try {
-              jobs.push_back(Hash::from_hex(path.filename().string()));
-            } catch (const Error&) {
-              spdlog::debug("{} is no job's folder", path.string());
-            }
+        for (const fs::path& folder : folders) std::ranges::copy(jobs_in(folder), std::back_inserter(jobs));
+        return [done, jobs] { done(jobs); };
+      },
+      [done] { done({}); });
+}
+
+void Vault::list_files(const std::function<void(std::vector<File>)>& done) {
+  queue_.run(
+      [folder = folders_in_use_.at(0), done] {
+        std::vector<File> files;
+        for (const Hash& job : jobs_in(folder)) {
+          for (const fs::path& path : entries_of(folder / job.hex())) {
+            if (is_file_name(path.filename().string())) files.push_back({job, path.filename()});
           }
         }
-        return [done, jobs] { done(jobs); };
+        std::ranges::sort(files);
+        return [done, files] { done(files); };
       },
       [done] { done({}); });
 }

@@ -83,9 +83,13 @@ class Vault {
   // Like reading to the end, but it gives no piece, and trusts most of them: see check_portion().
   void check(const File& file, const Hash& hash, uint32_t turn, OnRead done);
 
+  // Gives hash_of_file(), unless it is missing or cannot be read.
+  void identify(const File& file, const std::function<void(std::optional<Hash>)>& done);
+
   void remove_if(const Hash& job, std::function<bool(const std::string& name)> is_old);
   void remove_all(const Hash& job);
   void list_jobs(const std::function<void(std::vector<Hash>)>& done);
+  void list_files(const std::function<void(std::vector<File>)>& done);
 
   void poll(Time now) { queue_.poll(now); }
   [[nodiscard]] Time next_poll(Time now) const { return queue_.next_poll(now); }
