@@ -49,3 +49,25 @@ The table was slower on 250 machines than it had been on 32, where it took 62 s 
 
 Tables now pack their states, and new owners load their own shards. Over real links, what is a table's efficiency from 8 machines to 32, what does a death cost, and how many bytes does a state take?
 Those figures say how few machines can count the 15-puzzle's first 10^11 states. One machine has neither the links nor the memory.
+
+Machines as above, at dd2976b4. Plain TCP between all pairs carried 390 MB/s a machine, and 190 on the slowest. Each figure is from one run, and every answer was that of OEIS A089484.
+
+| `puzzle`, to depth | Machines | Took | Limit | Half done | 90% | Last | Workers | Sending | Idle | Stolen | MB/s a machine |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 32, `levelsUndirected` | 8 | 83.4 | 20 | | | | | | | | 93 |
+| The same | 32 | 26.5 | 5.6 | 23.7 | 24.0 | 24.5 | 17% | 12% | 66% | 4% | 94 |
+| The same, with one machine's power lost at 20 s | 32 | 26.4 | | 24.8 | 25.3 | 25.4 | 20% | 15% | 61% | 4% | 117 |
+| 31, `levels`. It had taken 25 s | 32 | 21.2 | 3.3 | 20.0 | 20.3 | 21.2 | 15% | 12% | 68% | 5% | 76 |
+| 35, `levelsUndirected` | 32 | Stopped at 145, in the last level | | | | | 17% | 18% | 60% | 5% | 120 |
+
+The limit is the bytes that were sent, 17.7 a state, at 390 MB/s. The efficiency from 8 machines to 32 is 79%. Machines mostly wait. Level 33 took 21.5 s:
+
+| Seconds | What the median machine did | Why it was not more |
+| --- | --- | --- |
+| 0 to 7 | Sent mail, at 210 falling to 70 MB/s, with 1.5 cores | Probably one backlog for all peers, which the slowest pair fills |
+| 7 to 10 | Nothing | A few slow machines were still sending |
+| 10 to 13 | Merged, with 6 cores | The link was idle |
+| 12 to 16 | Sent spares, at 100 MB/s | They go to one partner, and one pair carries 15 to 150 MB/s |
+| 16 to 21 | Nothing | The next level waited for the slowest pairs' spares |
+
+I had guessed that the node's single loop, with its cipher and copies, was the limit. It used under two cores, kernel and tunnels included.
