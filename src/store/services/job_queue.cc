@@ -91,7 +91,8 @@ void JobQueue::enqueue(const Hash& id) {
   if (job.is_held) {
     user.held.insert(id);
   } else {
-    user.first_short = std::min(user.first_short, *user.waiting.insert(place_for(id, job)).first);
+    const Place& place = *user.waiting.insert(place_for(id, job)).first;
+    if (!job.is_row) user.first_short = std::min(user.first_short, place);
   }
 }
 
