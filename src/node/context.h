@@ -10,11 +10,11 @@
 #include <vector>
 
 #include "net/transport.h"
+#include "node/blobs/keeper.h"
 #include "node/block_exchange.h"
 #include "node/core_shares.h"
 #include "node/data_cache.h"
 #include "node/free_memory.h"
-#include "node/snapshots/keeper.h"
 #include "node/worker_link.h"
 #include "policy/waves.h"
 #include "sched/clock.h"

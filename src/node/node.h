@@ -15,11 +15,11 @@
 #include <memory>
 #include <vector>
 
+#include "node/blobs/hand_over.h"
+#include "node/blobs/sweeper.h"
 #include "node/context.h"
 #include "node/job.h"
 #include "node/root_job.h"
-#include "node/snapshots/hand_over.h"
-#include "node/snapshots/sweeper.h"
 
 namespace lazuli::node {
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "node/snapshots/vault.h"
+#include "node/blobs/vault.h"
 
 namespace lazuli::simulation {
 

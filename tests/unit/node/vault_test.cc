@@ -1,4 +1,4 @@
-#include "node/snapshots/vault.h"
+#include "node/blobs/vault.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

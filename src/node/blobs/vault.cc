@@ -1,6 +1,6 @@
 // The folder has one for each cluster, or two if it is shared, and those have one for each job. A mark is the
 // name of an empty folder beside the clusters'.
-#include "node/snapshots/vault.h"
+#include "node/blobs/vault.h"
 
 #include <spdlog/spdlog.h>
 #include <sys/random.h>

@@ -23,8 +23,8 @@
 #include <vector>
 
 #include "base/hash.h"
-#include "node/snapshots/disk_queue.h"
-#include "node/snapshots/part_file.h"
+#include "node/blobs/disk_queue.h"
+#include "node/blobs/part_file.h"
 
 namespace lazuli::node {
 

@@ -9,8 +9,8 @@
 #include <map>
 
 #include "net/transport.h"
+#include "node/blobs/vault.h"
 #include "node/node.pb.h"
-#include "node/snapshots/vault.h"
 #include "store/node_link.h"
 
 namespace lazuli::node {

@@ -10,7 +10,7 @@
 #include <deque>
 #include <set>
 
-#include "node/snapshots/partners.h"
+#include "node/blobs/partners.h"
 
 namespace lazuli::node {
 

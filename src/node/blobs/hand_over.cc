@@ -1,4 +1,4 @@
-#include "node/snapshots/hand_over.h"
+#include "node/blobs/hand_over.h"
 
 namespace lazuli::node {
 

@@ -2,7 +2,7 @@
 // that share it, the more seldom. On the loop's thread.
 #pragma once
 
-#include "node/snapshots/vault.h"
+#include "node/blobs/vault.h"
 #include "store/node_link.h"
 
 namespace lazuli::node {

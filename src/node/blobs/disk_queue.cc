@@ -1,4 +1,4 @@
-#include "node/snapshots/disk_queue.h"
+#include "node/blobs/disk_queue.h"
 
 #include <algorithm>
 #include <atomic>

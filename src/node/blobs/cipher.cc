@@ -1,4 +1,4 @@
-#include "node/snapshots/cipher.h"
+#include "node/blobs/cipher.h"
 
 #include <openssl/evp.h>
 

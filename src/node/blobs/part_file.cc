@@ -1,10 +1,10 @@
-#include "node/snapshots/part_file.h"
+#include "node/blobs/part_file.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
 
 #include "base/bytes.h"
-#include "node/snapshots/cipher.h"
+#include "node/blobs/cipher.h"
 
 namespace lazuli::node {
 namespace {

@@ -12,7 +12,7 @@
 #include <set>
 #include <vector>
 
-#include "node/snapshots/partners.h"
+#include "node/blobs/partners.h"
 
 namespace lazuli::node {
 

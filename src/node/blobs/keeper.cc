@@ -1,4 +1,4 @@
-#include "node/snapshots/keeper.h"
+#include "node/blobs/keeper.h"
 
 #include <algorithm>
 #include <set>

@@ -1,4 +1,4 @@
-#include "node/snapshots/partners.h"
+#include "node/blobs/partners.h"
 
 #include <fmt/format.h>
 
