@@ -152,7 +152,7 @@ void Client::file(const Hash& job, Files files, const std::string& path, const S
   const auto found = std::ranges::find(files.list(), path, &Files::File::path);
   if (found == files.list().end())
     reject("job {} wrote no file \"{}\": `--files` lists them", job.hex(), path);
-  const Files::File wanted = *found;
+  const Files::File wanted = *found;  // NOLINT(performance-unnecessary-copy-initialization): the list goes
   files.clear_list();
   *files.add_list() = wanted;
   Spool spool;
