@@ -5,6 +5,7 @@
 -- docs/kernels.md has their meaning, and Note [Calls of kernels] the reason for the steps.
 module Control.Kernel (Kernel (..), run) where
 
+import Data.ByteString.Char8 ()
 import Lazuli.ByteString
 import Lazuli.Prim
 import Lazuli.Text (packPath)

@@ -63,6 +63,18 @@ Value* write_on_integers(Writer& out, std::string_view name, Value* a, Value* b)
   return kOperations.contains(name) ? out.CreateBinOp(kOperations.at(name), a, b) : nullptr;
 }
 
+// LLVM 19 crashes as it simplifies some nests of its own minimum and maximum.
+Value* write_extreme(Writer& out, bool is_least, Value* a, Value* b) {
+  llvm::Type* const bits = out.getIntNTy(a->getType()->getPrimitiveSizeInBits());
+  // Equal numbers differ at most in the sign of a zero.
+  Value* const both = out.CreateBinOp(is_least ? Instruction::Or : Instruction::And,
+                                      out.CreateBitCast(a, bits), out.CreateBitCast(b, bits));
+  Value* const chosen = out.CreateSelect(is_least ? out.CreateFCmpOLT(a, b) : out.CreateFCmpOGT(a, b), a, b);
+  Value* const number =
+      out.CreateSelect(out.CreateFCmpOEQ(a, b), out.CreateBitCast(both, a->getType()), chosen);
+  return out.CreateSelect(out.CreateFCmpUNO(a, b), llvm::ConstantFP::getQNaN(a->getType()), number);
+}
+
 Value* write_on_reals(Writer& out, std::string_view name, Value* a, Value* b) {
   static const ByName<CmpInst::Predicate> kComparisons{{"eq", CmpInst::FCMP_OEQ}, {"ne", CmpInst::FCMP_UNE},
                                                        {"lt", CmpInst::FCMP_OLT}, {"gt", CmpInst::FCMP_OGT},
@@ -74,8 +86,7 @@ Value* write_on_reals(Writer& out, std::string_view name, Value* a, Value* b) {
   if (kComparisons.contains(name))
     return out.CreateZExt(out.CreateFCmp(kComparisons.at(name), a, b), out.getInt32Ty());
   if (name == "copysign") return out.CreateCopySign(a, b);
-  if (name == "min") return canonical(out, out.CreateMinimum(a, b));
-  if (name == "max") return canonical(out, out.CreateMaximum(a, b));
+  if (name == "min" || name == "max") return write_extreme(out, name == "min", a, b);
   return kOperations.contains(name) ? canonical(out, out.CreateBinOp(kOperations.at(name), a, b)) : nullptr;
 }
 

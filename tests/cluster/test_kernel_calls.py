@@ -42,6 +42,15 @@ def test_it_gets_arguments_and_input_and_gives_a_code_and_output(call, tmp_path)
     assert (done.stdout, done.stderr) == ("3\n[k][][λ b]".encode() + data, b"done\n")
 
 
+def test_a_minimum_may_be_of_other_functions_of_its_operands(lazuli, program, tmp_path):
+    both = "(local.get 0) (local.get 1)"
+    kernel = from_text(tmp_path, starting(f"""(local f64 f64)
+        (local.set 0 (f64.add (f64.load (i32.const 0)) (f64.const 3))) (local.set 1 (f64.load (i32.const 8)))
+        (call $exit (i32.trunc_f64_s (f64.max (f64.max {both}) (f64.copysign {both}))))"""))
+    main = program('import Control.Kernel\nmain = print (run (Kernel "k" 16) [] mempty)')
+    assert lazuli.ok("eval", kernel, main) == '(3,"")\n'
+
+
 def test_its_input_may_be_a_slice(lazuli, program, tmp_path):
     main = program("""import Control.Kernel
 import qualified Data.ByteString.Char8 as B
