@@ -26,7 +26,7 @@ void run_one_job(const net::ClusterConfig& config, const std::string& user) {
   const Hash job = client.submit(submission);
   client.wait(job);
   std::string result;
-  client.result(job, [&](std::string_view bytes) { result += bytes; });
+  client.result(job, client.saved(job), [&](std::string_view bytes) { result += bytes; });
   LAZULI_CHECK(result == "42\n");
 }
 
