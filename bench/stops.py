@@ -35,9 +35,16 @@ def summary(lines: list[str], kind: str) -> str:
     return f"{total['count']} {kind}: {times}; {sizes} width {kept / max(total['busiest_kib'], 1):.1f}"
 
 
+def kernel_seconds() -> float:
+    """Of the whole machine."""
+    return int(Path("/proc/stat").read_text().split()[3]) / os.sysconf("SC_CLK_TCK")
+
+
 def measure(cluster: Cluster, folder: Path, case: Case) -> tuple[Sample, list[str]]:
     sizes = {log: log.stat().st_size for log in folder.rglob("*.log")}
+    before = kernel_seconds()
     sample = cluster.measure(case)
+    sample.details["kernel_seconds"] = kernel_seconds() - before
     return sample, [line for log, size in sizes.items() for line in log.read_bytes()[size:].decode().splitlines()]
 
 
@@ -61,12 +68,14 @@ def main() -> None:
                 cluster.prepare(case)
                 runs = sorted((measure(cluster, folder, case) for _ in range(options.runs)), key=lambda r: r[0].seconds)
                 sample, lines = runs[len(runs) // 2]
-                busy = sample.details["cpu_seconds"] / sample.seconds / sample.details["threads"]
-                print(f"{workload.name} {sample.seconds:.2f} s, {busy:.0%} busy, "
+                busy, work, kernel = (sample.details[name] / sample.seconds / sample.details["threads"]
+                                      for name in ["cpu_seconds", "work_seconds", "kernel_seconds"])
+                print(f"{workload.main.parent.name} {sample.seconds:.2f} s, {busy:.0%} busy, {work:.0%} at work, "
+                      f"{kernel:.0%} kernel, "
                       f"{sample.details['allocated_bytes'] / 2**30:.1f} GiB | "
                       f"{summary(lines, 'minor')} | {summary(lines, 'major')}", flush=True)
                 if options.logs:
-                    (options.logs / f"{workload.name}.log").write_text("\n".join(lines))
+                    (options.logs / f"{workload.main.parent.name}.log").write_text("\n".join(lines))
 
 
 if __name__ == "__main__":
