@@ -107,6 +107,23 @@ INSTANTIATE_TEST_SUITE_P(
         "f n = go (+ 1) n where go g k = if k <= 0 then 0 else g (go g (k - 1))",
         "f n = sum (evens n) + sum (evens (n + 9)) where evens k = [x | x <- [1 .. k], even x]"));
 
+TEST(Optimise, OnlyTheParallelSideOfACutOffMakesThunks) {
+  const Subject subject(R"(f :: Int -> Int
+f n | n < 2 = n
+    | n > 20 = left `par` (right `pseq` left + right)
+    | otherwise = left + right
+  where left = f (n - 1) * f (n `div` 3) + f (n `div` 5)
+        right = f (n - 2) * f (n `div` 4) + f (n `div` 6))");
+  const Expr* cut_off = nullptr;
+  for_each_node(subject.code(), [&](const Expr* node) {
+    if (node->alts.size() > 1 && count_nodes(node, is_barrier) > 0) cut_off = node;
+  });
+  ASSERT_NE(cut_off, nullptr) << subject.text();
+  EXPECT_EQ(count_nodes(subject.code(), is_let), count_nodes(cut_off, is_let)) << subject.text();
+  for (const Alt& side : cut_off->alts)
+    EXPECT_EQ(count_nodes(side.body, is_let) > 0, count_nodes(side.body, is_barrier) > 0) << subject.text();
+}
+
 TEST(Optimise, ReturnsANestedProductInRegisters) {
   const Subject subject(
       "f :: Int -> (Int, Int)\nf 0 = (0, 1)\nf n = case f (n - 1) of (a, b) -> let c = a + b in b `seq` c "
