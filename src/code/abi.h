@@ -16,7 +16,7 @@
 // Thunks. A thunk's code reads its free variables, and claims the thunk by changing its header to
 // Registers::blackhole: with a plain store if it lies in the private range, or else by Stub::TryClaim
 // (thunk), in LLVM's `preserve_most` convention. If that gives 0, it ends with a tail call of Stub::Claim
-// (hp, thunk). It computes its value and then, if the thunk is young and its header is Registers::updatable,
+// (hp, thunk). It computes its value and then, if the thunk is near and its header is Registers::updatable,
 // stores the value in word 1 and *then* kIndirection as its header. Otherwise it ends with a tail call of
 // Stub::Update (hp, thunk, value). Whoever looks for an Indirection loads the header first. See Note [Sharing
 // thunks] in machine/waits.cc.
@@ -29,7 +29,7 @@
 //
 // Logs. Spark pushes a cell {previous cell, a Value with tag 0, the stack pointer}, allocated at hp, on
 // Registers::sparks. ArrayWrite and Stub::Update push {previous cell, the address of a slot of an object that
-// is not young} on Registers::written. ArrayIndex may replace an Indirection in any array by its value, if
+// is not near} on Registers::written. ArrayIndex may replace an Indirection in any array by its value, if
 // that is not young, and logs nothing.
 #pragma once
 
@@ -48,8 +48,10 @@ inline constexpr uint32_t kStubsAddress = 0x1000'1000;
 inline constexpr uint32_t kBlocksAddress = 0x1001'0000;
 inline constexpr uint32_t kBlocksEnd = 0x7000'0000;
 
-// An object is young if its address and hp agree above this bit.
-inline constexpr int kYoungShift = 34;
+// An object is young if its address and hp agree above the first of these bits, and *near* if they do above
+// the second. While hp is in an eden only that is near, and otherwise all young objects are.
+inline constexpr int kYoungShift = 35;
+inline constexpr int kNearShift = 34;
 inline constexpr int kNurseryPageShift = 21;
 inline constexpr size_t kNurseryPages = 2048;
 inline constexpr size_t kAllocationSlackBytes = size_t{64} << 10;
@@ -97,6 +99,11 @@ struct alignas(128) Registers {
   uint64_t pars;  // Every Spark adds 1, whether or not it logs.
   // For the stubs alone: Stub::TryClaim needs no lock in a page that has this in page_owners.
   uint32_t own_pages;
+  // For the stubs and the runtime alone: see Note [Edens].
+  uint64_t deferred_header;  // What Stub::Update gives a thunk while hp is in an eden, and otherwise 0.
+  uint64_t* deferred;        // A log like `written`, of the first slots of those thunks.
+  std::atomic<bool> is_eden_wanted;  // Another evaluator waits for one of them.
+  std::atomic<bool> has_sparks;      // Of this run, which have left the log.
 };
 
 enum class Stub : uint8_t {
@@ -113,7 +120,8 @@ enum class Stub : uint8_t {
   YieldAndReturn,
   TryClaim,
   Claim,
-  Continue
+  Continue,
+  Deferred
 };
 
 inline constexpr uint32_t kStubBytes = 128;

@@ -136,7 +136,7 @@ void Emitter::update(const Instruction& instruction) {
     });
   };
   if (instruction.checks_heap) leave_to_stub_if(is_past_limit());
-  leave_to_stub_if(ir_.CreateNot(is_young(thunk)));
+  leave_to_stub_if(ir_.CreateNot(is_near(thunk)));
   leave_to_stub_if(ir_.CreateICmpNE(load(thunk, 0), load_register(offsetof(abi::Registers, updatable))));
   store(thunk, offset_of(1, 0), value);
   ir_.CreateAlignedStore(number(abi::kIndirection.bits), address(thunk, 0), llvm::Align(8))

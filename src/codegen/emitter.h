@@ -68,6 +68,7 @@ class Emitter {
   Word take_heap(Word bytes) { return std::exchange(hp_, ir_.CreateAdd(hp_, bytes)); }
   Word has_no_bits(Word value, uint64_t mask) { return ir_.CreateIsNull(ir_.CreateAnd(value, mask)); }
   Word is_young(Word value);
+  Word is_near(Word value);
   Word is_past_limit();
 
   // emit_calls.cc

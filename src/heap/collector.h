@@ -58,6 +58,9 @@ class alignas(kCacheLineBytes) Collector {
     if (may_be_condemned(root)) trace_condemned(root, ageing);
     if (witness_ != nullptr) (*witness_)(root);
   }
+  // For an eden. The slot may be old, and its value is kept by drain().
+  void trace_slot(Value* slot) { *pending_++ = slot; }
+  void drain();
   // Whether a value has been kept so far; if so, updates the reference, skipping indirections. A minor
   // collection keeps every old object.
   bool survives(Value& reference) const;
@@ -76,6 +79,7 @@ class alignas(kCacheLineBytes) Collector {
 
  private:
   friend class Collection;
+  friend class Eden;
 
   static constexpr size_t kLanes = 8;
 
@@ -101,13 +105,17 @@ class alignas(kCacheLineBytes) Collector {
 
   // Before any work for the collection under way.
   void join();
+  // Or before an evacuation, which copies to `room`.
+  void join_evacuation(Words room);
+  void begin_pending();
+  Tally take_tally() { return std::exchange(tally_, {}); }
+  [[nodiscard]] bool is_shared() const;
   void renew_lingering();
   void renew_near();
   void keep_near(Near near);
   void keep_all_near();
   void trace_allocations(Allocator& allocator);
   void push(std::span<Value* const> slots);
-  void drain();
 
   [[nodiscard]] bool may_be_condemned(Value value) const {
     return !value.is_immediate() && (value.bits - young_from_ < 2 * Spaces::kPartBytes ||
@@ -140,7 +148,10 @@ class alignas(kCacheLineBytes) Collector {
   uint64_t number_ = 0;  // Of the collection that it has joined.
   bool major_ = false;
   const Witness* witness_ = nullptr;
+  const Witness* surveyor_ = nullptr;
+  bool is_evacuating_ = false;
   uintptr_t young_from_ = 0;
+  uint64_t* new_from_ = nullptr;  // The part in which objects are made.
   uint64_t* survivor_top_ = nullptr;
   uint64_t* survivor_end_ = nullptr;
   // What may still stay young for a second time.

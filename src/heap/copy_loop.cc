@@ -62,16 +62,17 @@ class Collector::Loop {
   explicit Loop(Collector& collector)
       : self_(collector),
         young_(reinterpret_cast<uint64_t>(collector.spaces_.young.begin())),
-        nursery_part_(collector.survivor_top_ < collector.survivor_end_ ? young_ / Spaces::kPartBytes + 1
-                                                                        : 0),
+        nursery_part_(collector.survivor_top_ < collector.survivor_end_
+                          ? reinterpret_cast<uint64_t>(collector.new_from_) / Spaces::kPartBytes
+                          : 0),
         lingering_part_(nursery_part_ != 0 && collector.may_linger_ && collector.lingering_words_ > 0
                             ? young_ / Spaces::kPartBytes + 2 * (collector.spaces_.side ^ 1)
                             : 0),
-        low_(kMajor ? std::min(collector.young_from_, collector.tables_.base) : collector.young_from_),
+        low_(kMajor ? std::min(collector.young_from_, collector.tables_.base) : collector.is_evacuating_ ? young_ : collector.young_from_),
         range_(kMajor ? std::max(collector.young_from_ + kCondemnedYoungBytes,
                                  collector.tables_.base + Arena::kBytes) -
                             low_
-                      : kCondemnedYoungBytes),
+                      : collector.is_evacuating_ ? collector.spaces_.young.bytes() : kCondemnedYoungBytes),
         survivor_top_(collector.survivor_top_) {}
 
   [[gnu::always_inline]] void run() {
@@ -255,7 +256,8 @@ class Collector::Loop {
   const uint64_t young_;
   const uint64_t nursery_part_;    // The upper bits of what may stay young.
   const uint64_t lingering_part_;  // Those of closures that may stay young again.
-  // All that is condemned is in this range, and little else.
+  // All that is condemned is in this range, and little else. An evacuation must also see what else is young,
+  // which a promoted object may point to.
   const uint64_t low_;
   const uint64_t range_;
   uint64_t* survivor_top_;
@@ -271,8 +273,8 @@ template <bool kMajor, bool kShared>
 }
 
 void Collector::keep_pending() {
-  const bool is_last_list = pending_ - bottom_ <= kFewLanes && collection_.crew().is_alone();
-  if (collection_.is_shared() && !is_last_list)
+  const auto is_last_list = [&] { return pending_ - bottom_ <= kFewLanes && collection_.crew().is_alone(); };
+  if (is_shared() && !is_last_list())
     return major_ ? run_loop<true, true>() : run_loop<false, true>();
   major_ ? run_loop<true, false>() : run_loop<false, false>();
 }

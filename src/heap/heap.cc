@@ -17,6 +17,8 @@ Heap::Heap(const Options& options)
       roots_{&handles_} {
   LAZULI_CHECK(options.evaluators <= kMaxEvaluators);
   spaces_.nursery_words = pacing_.nursery_bytes() / kWordBytes;
+  for (size_t evaluator = 0; evaluator < options.evaluators; ++evaluator)
+    edens_.emplace_back(collection_, spaces_, evaluator);
 }
 
 // An object that would take much of the nursery starts old.
@@ -41,6 +43,29 @@ Value Heap::allocate(Header header, bool is_lasting) {
 void Heap::count_old() {
   spaces_.old.count(std::exchange(allocator().uncounted_words, 0) * kWordBytes);
   if (old_bytes() > pacing_.threshold_bytes() && request_ == 0) request_collection(false);
+}
+
+bool Heap::try_eden() {
+  Eden& eden = edens_[this_evaluator()];
+  if (needs_collection() || !kEdens.applies(are_several_busy_ && eden.has_paid())) return false;
+  eden.open();
+  return true;
+}
+
+void Heap::evacuate_eden(size_t cost_words, absl::FunctionRef<void(Collector&)> trace) noexcept {
+  // Collections also count what has been allocated, and drop what is held weakly.
+  constexpr size_t kMostEdensPerCollection = 256;
+  Eden& eden = edens_[this_evaluator()];
+  static const bool xp = getenv("XP");
+  trace(eden.begin_evacuation(xp && pacing_.promotes_early()));
+  const size_t promoted_words = eden.end_evacuation(cost_words);
+  Allocator& own = allocator();
+  own.born_old_bytes += promoted_words * kWordBytes;
+  own.uncounted_words += promoted_words;
+  if (own.uncounted_words > kMaxUncountedWords) count_old();
+  if (eden.use().allocated_words > kMostEdensPerCollection * Spaces::kEdenWords ||
+      own.remembered[spaces_.side].size() > spaces_.nursery_words / 2)
+    request_collection(false);
 }
 
 Value Heap::make_word(int64_t word) {
@@ -88,13 +113,25 @@ void Heap::run_collection(const Collection::Plan& plan, Time start) noexcept {
   constexpr size_t kLimitPerSlack = 32;
   const size_t old_before = old_bytes();
   const Time stopped_at = now();
-  const Collection::Result result = collection_.run(plan, roots_);
+  Collection::Result result = collection_.run(plan, roots_);
+  Eden::Use edens;
+  for (Eden& eden : edens_) {
+    const Eden::Use use = eden.take_use();
+    edens.allocated_words += use.allocated_words;
+    edens.evacuated_words += use.evacuated_words;
+    edens.promoted_words += use.promoted_words;
+    result.busiest_eden_words = std::max(result.busiest_eden_words, use.allocated_words);
+  }
+  result.eden_words = edens.allocated_words;
+  are_several_busy_ = plan.has_helpers && options_.is_timed;
   pacing_.note(plan, result, old_before, {start - resumed_at_, now() - start});
   spaces_.nursery_words = pacing_.nursery_bytes() / kWordBytes;
 
   const Tally& tally = result.tally;
-  statistics_.allocated_bytes += tally.allocated_words * kWordBytes + born_old_bytes_.exchange(0);
-  statistics_.copied_bytes += tally.copied_words() * kWordBytes;
+  statistics_.allocated_bytes += (tally.allocated_words + edens.allocated_words - edens.evacuated_words) * kWordBytes + born_old_bytes_.exchange(0);
+  statistics_.copied_bytes += (tally.copied_words() + edens.evacuated_words + edens.promoted_words) * kWordBytes;
+  statistics_.promoted_bytes += edens.promoted_words * kWordBytes;
+  statistics_.eden_promoted_bytes += edens.promoted_words * kWordBytes;
   if (plan.is_major) {
     ++statistics_.major_collections;
     statistics_.live_bytes = old_bytes() + tally.survivor_words * kWordBytes;
@@ -114,12 +151,12 @@ void Heap::run_collection(const Collection::Plan& plan, Time start) noexcept {
   constexpr size_t kWordsPerKiB = 1024 / kWordBytes;
   spdlog::trace(
       "{} collection: ran_us={} stopping_us={} tracing_us={} rest_us={} allocated_kib={} survived_kib={} "
-      "promoted_kib={} marked_kib={} busiest_kib={} old_kib={} nursery_kib={}",
+      "promoted_kib={} marked_kib={} busiest_kib={} old_kib={} nursery_kib={} edens_kib={} evacuated_kib={} eden_promoted_kib={}",
       plan.is_major ? "major" : "minor", running / 1us, (stopped_at - start) / 1us, result.tracing / 1us,
       (resumed_at_ - stopped_at - result.tracing) / 1us, tally.allocated_words / kWordsPerKiB,
       tally.survivor_words / kWordsPerKiB, tally.promoted_words / kWordsPerKiB,
       tally.marked_words / kWordsPerKiB, result.busiest_words / kWordsPerKiB, old_bytes() >> 10,
-      spaces_.nursery_words / kWordsPerKiB);
+      spaces_.nursery_words / kWordsPerKiB, edens.allocated_words / kWordsPerKiB, edens.evacuated_words / kWordsPerKiB, edens.promoted_words / kWordsPerKiB);
   const Duration took = options_.is_timed ? resumed_at_ - start
                                           : 3us + Duration(4 * (tally.copied_words() + tally.marked_words));
   statistics_.collection_time += took;

@@ -6,9 +6,12 @@
 // keep a Value longer, use a Handle, or be a Roots.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <mutex>
 #include <span>
@@ -20,6 +23,7 @@
 #include "code/object.h"
 #include "heap/collection.h"
 #include "heap/collector.h"
+#include "heap/eden.h"
 #include "heap/handles.h"
 #include "heap/pacing.h"
 #include "heap/region.h"
@@ -41,6 +45,7 @@ struct Options {
 struct Statistics {
   uint64_t allocated_bytes = 0;
   uint64_t promoted_bytes = 0;
+  uint64_t eden_promoted_bytes = 0;  // Of those.
   uint64_t copied_bytes = 0;
   uint64_t minor_collections = 0;
   uint64_t major_collections = 0;
@@ -186,7 +191,7 @@ class Heap {
   [[nodiscard]] size_t copied_words(size_t evaluator) const {
     return spaces_.allocators[evaluator].copied_words;
   }
-  // All that allocate() has ever made old for the calling evaluator.
+  // All that allocate() and its eden have ever made old for the calling evaluator.
   [[nodiscard]] uint64_t own_born_old_bytes() const { return allocator().born_old_bytes; }
   [[nodiscard]] size_t limit_bytes() const { return options_.limit_bytes; }
   [[nodiscard]] const Statistics& statistics() const { return statistics_; }
@@ -200,18 +205,23 @@ class Heap {
   [[nodiscard]] uint64_t* nursery() const { return allocator().nursery; }
   [[nodiscard]] uint64_t* nurseries() const { return spaces_.nurseries(); }  // Where all of them start.
   void set_top(uint64_t* top) { allocator().top = top; }
+  // See Note [Edens]. In one, all that is allocated must fit its room, and no safe point may be passed.
+  bool try_eden();
+  [[nodiscard]] bool is_in_eden() const { return edens_[this_evaluator()].is_open(); }
+  // `trace` gives the collector all that points into it, and drains it.
+  void evacuate_eden(size_t cost_words, absl::FunctionRef<void(Collector&)> trace) noexcept;
   void remember(Value* slot) { allocator().remembered[spaces_.side].push_back(slot); }
 
  private:
   friend class Handle;
 
+  static constexpr size_t kMaxUncountedWords = 512;
   static constexpr uint8_t kMinorRequest = 1;
   static constexpr uint8_t kMajorRequest = 2;
 
   Allocator& allocator() { return spaces_.allocators[this_evaluator()]; }
   [[nodiscard]] const Allocator& allocator() const { return spaces_.allocators[this_evaluator()]; }
   [[gnu::always_inline]] uint64_t* allocate_old(size_t words) {
-    constexpr size_t kMaxUncountedWords = 512;
     Allocator& own = allocator();
     if ((own.uncounted_words += words) > kMaxUncountedWords) count_old();
     return spaces_.old.allocate(own.old, words);
@@ -225,6 +235,8 @@ class Heap {
   Spaces spaces_;
   Signal parked_{Signal::Waiter::Helper};
   Collection collection_;
+  std::deque<Eden> edens_;
+  bool are_several_busy_ = false;  // At the last collection.
   World world_;
   alignas(kCacheLineBytes) std::atomic<uint8_t> request_ = 0;
   alignas(kCacheLineBytes) std::atomic<size_t> born_old_bytes_ = 0;

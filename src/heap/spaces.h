@@ -1,7 +1,7 @@
 // Where a heap's objects lie, and what each evaluator has of it.
 //
 // The young region is [survivors 0][nurseries][survivors 1], so what a minor collection empties is always one
-// range. Each evaluator has a slice of all three.
+// range. Each evaluator has a slice of all three. Its second half has the edens.
 #pragma once
 
 #include <array>
@@ -36,9 +36,12 @@ struct Spaces {
   static constexpr size_t kPartBytes = size_t{4} << 30;
   static constexpr size_t kPartWords = kPartBytes / kWordBytes;
 
+  static constexpr size_t kEdenWords = (size_t{512} << 10) / kWordBytes;  // Each has as much room again.
+
   Spaces(size_t evaluators, size_t threads, size_t limit_bytes);
 
   [[nodiscard]] uint64_t* nurseries() const { return young.begin() + kPartWords; }
+  [[nodiscard]] uint64_t* edens() const { return young.begin() + 4 * kPartWords; }
   [[nodiscard]] uint64_t* survivors(size_t which) const { return young.begin() + 2 * which * kPartWords; }
   [[nodiscard]] uint64_t* limit(const Allocator& allocator) const {
     return allocator.nursery + std::min(nursery_words, allocator.room_words / 2);

@@ -190,7 +190,7 @@ void Machine::mark_dirty(Evaluator& self, TaskId id) {
 // What the last collection promoted is known only now. It is shared out by what each evaluator's roots led
 // to.
 void Machine::credit_promotions() {
-  const uint64_t total_bytes = heap_.statistics().promoted_bytes;
+  const uint64_t total_bytes = heap_.statistics().promoted_bytes - heap_.statistics().eden_promoted_bytes;
   const auto bytes = static_cast<double>(total_bytes - std::exchange(credited_bytes_, total_bytes));
   const auto weight = [&](const Promoter& promoter) {
     return 1.0 + static_cast<double>(heap_.copied_words(promoter.evaluator));

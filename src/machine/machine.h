@@ -233,7 +233,15 @@ class Machine : private heap::Roots {
   bool puts_off(Evaluator& self, Primitive primitive, uint64_t a, uint64_t b);
   std::optional<uint64_t> allocate_now(Evaluator& self, Task& task);
   uint64_t constant(uint64_t slot, Header header);
-  void drain_logs(Evaluator& self, uintptr_t stack_base);
+
+  // edens.cc
+  bool try_eden(Evaluator& self);
+  [[nodiscard]] bool may_stay_in_eden(uint64_t call, uint64_t a, uint64_t b) const;
+  void leave_eden_for(Evaluator& self, uint64_t call, uint64_t& a, uint64_t& b);
+  // Some of the roots may be null.
+  void leave_eden(Evaluator& self, std::initializer_list<Value*> roots, bool has_blocked);
+  static void drain_sparks(Evaluator& self, bool has_blocked);
+  void drain_writes(Evaluator& self);
 
   // waits.cc
   std::optional<uint64_t> block_on(Evaluator& self, Value object);

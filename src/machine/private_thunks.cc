@@ -39,6 +39,15 @@ void PrivateThunks::begin_run(Checks checks) {
   regs.private_bytes = (nursery.end_page - nursery.first_page) << abi::kNurseryPageShift;
 }
 
+// The private range is the eden, for good, so the stub must see to the nursery.
+void PrivateThunks::begin_eden() {
+  abi::Registers& regs = registers(heap::this_evaluator());
+  if (nurseries_.size() == 1) return;
+  regs.private_from = reinterpret_cast<uint64_t>(heap_.nursery());
+  regs.private_bytes = 2 * heap::Spaces::kEdenWords * heap::kWordBytes;
+  regs.own_pages = own().claims_plainly.load(std::memory_order_relaxed) ? 1 + heap::this_evaluator() : kNoPages;
+}
+
 // It is empty, so nobody is about to claim anything in it.
 void PrivateThunks::make_private(Nursery& nursery) {
   const size_t first_page = page_of(reinterpret_cast<uint64_t>(heap_.nursery()));

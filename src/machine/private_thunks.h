@@ -25,9 +25,10 @@ class PrivateThunks {
 
   explicit PrivateThunks(const heap::Heap& heap);
 
-  // These three are for the calling evaluator's runs, and set its registers. It notices after each time that
+  // These four are for the calling evaluator's runs, and set its registers. It notices after each time that
   // it raises its heap limit.
   void begin_run(Checks checks);
+  void begin_eden();  // After begin_run(Checks::kNone), once the heap has opened one.
   void notice();
   void end_run() { own().claims_plainly.store(false, std::memory_order_release); }
 

@@ -254,6 +254,20 @@ bool Stack::split(Value thunk, Value substitute, Stack& inner) {
   return false;
 }
 
+void Stack::evacuate(heap::Collector& collector) {
+  collector.note_scanned(bytes() - old_words() * kWordBytes);
+  size_t followers = 0;
+  bool after_update = false;
+  for (uint64_t *at = base() - depth_words_, *floor = base() - old_words(); at < floor;) {
+    const abi::Frame& frame = code::frame_at(*at);
+    followers += static_cast<size_t>(after_update & frame.only_updates);
+    after_update = frame.only_updates;
+    for (const uint16_t offset : frame.roots) collector.trace(root_of(at, offset));
+    at += 1 + frame.words;
+  }
+  has_update_runs_ = has_update_runs_ || followers >= kMinMergeFrames;
+}
+
 bool Stack::trace(heap::Collector& collector) {
   if (depth_words_ == 0) return false;
   if (collector.is_major()) remove_barriers();

@@ -63,6 +63,8 @@ class Stack {
 
   // Returns whether any root is still young.
   bool trace(heap::Collector& collector);
+  // Traces it for an eden, in the middle of a run. Call suspend() first.
+  void evacuate(heap::Collector& collector);
 
  private:
   struct Barrier {

@@ -34,7 +34,7 @@ lazuli_stubs:
         pop rbp
         ret
 
-// Update (hp, thunk, value), for a thunk that is old, watched or sampled.
+// Update (hp, thunk, value), for a thunk that is far, watched or sampled.
         .balign STUB_BYTES
         mov rax, [rbp]
         cmp rax, qword ptr gs:[REGISTER_UPDATABLE]
@@ -42,6 +42,8 @@ lazuli_stubs:
         cmp r13, qword ptr gs:[REGISTER_HEAP_LIMIT]
         ja 1f
         mov [rbp + 8], r12
+        cmp qword ptr gs:[REGISTER_DEFERRED_HEADER], 0
+        jne .Ldefer
         movabs rax, HEADER_INDIRECTION
         mov [rbp], rax
         mov rax, r12
@@ -77,6 +79,7 @@ lazuli_stubs:
 
 // Blocked (hp, object): a blackhole, a Remote or a Failure. The task resumes at Force. A joint enters one byte on.
         .balign STUB_BYTES
+.Lblocked:
         nop
         mov r12, rbp
         mov ebp, CALL_BLOCKED
@@ -165,6 +168,35 @@ lazuli_stubs:
         mov r13, rax
         mov rbp, rdx
         jmp qword ptr gs:[REGISTER_NEXT_CODE]
+
+// Deferred (hp, object): a blackhole that has its value, which only its own task may read. See Note [Edens].
+        .balign STUB_BYTES
+        mov eax, [rbp + 4]
+        cmp eax, dword ptr gs:[REGISTER_BLACKHOLE + 4]
+        jne .Lblocked
+        mov rax, r13
+        mov rdx, [rbp + 8]
+        ret
+
+// The rest of Update, in an eden. An immediate leads nowhere, so it need not wait.
+.Ldefer:
+        mov rdx, r12
+        not r12
+        test r12b, 7
+        jnz 1f
+        movabs rax, HEADER_INDIRECTION
+        mov [rbp], rax
+        mov rax, r13
+        ret
+1:      mov rax, qword ptr gs:[REGISTER_DEFERRED_HEADER]
+        mov [rbp], rax
+        add rbp, 8
+        mov rax, qword ptr gs:[REGISTER_DEFERRED]
+        mov [r13], rax
+        mov [r13 + 8], rbp
+        mov qword ptr gs:[REGISTER_DEFERRED], r13
+        lea rax, [r13 + 16]
+        ret
 
 // The rest of TryClaim (rax: the header, r11: the page's owner).
 .Lclaim_shared:

@@ -32,6 +32,11 @@ constexpr Header blackhole_of(TaskId id) {
   return {Header::make(Kind::Blackhole, abi::address(abi::Stub::Blocked)).bits | uint64_t{id} << 32};
 }
 
+// A blackhole of the task whose update is deferred: see Note [Edens].
+constexpr Header deferred_by(TaskId id) {
+  return {Header::make(Kind::Blackhole, abi::address(abi::Stub::Deferred)).bits | uint64_t{id} << 32};
+}
+
 // Makes a thunk a task's blackhole, unless it has been entered, and gives the header that it had.
 inline std::optional<Header> claim(Value thunk, TaskId id) {
   Header header = thunk.header();

@@ -28,6 +28,7 @@ namespace {
 
 // About what it costs to block and be woken.
 constexpr Duration kSpinTime = 3us;
+constexpr Duration kEvacuationTime = 20us;
 
 bool is_owned(Value object, TaskId id) {
   const Header header = object.header();
@@ -103,8 +104,14 @@ Value Machine::spin_on(Evaluator& self, Value object, Time end) {
   const Header header = object.header();
   if (!header.is_blackhole() || header.task() == self.current) return object;
   const Task& owner = tasks_[header.task()];
-  for (; is_owned(object, header.task()); cpu_relax()) {
+  for (bool has_asked = false; is_owned(object, header.task()); cpu_relax()) {
     private_thunks_.notice();
+    if (abi::Registers* runner = nullptr;
+        !has_asked && object.header() == deferred_by(header.task()) && (runner = owner.runner) != nullptr) {
+      has_asked = runner->is_eden_wanted = true;
+      runner->heap_limit = 0;
+      end += kEvacuationTime;
+    }
     if ((owner.runner == nullptr && header.task() != kClaimant) || now() > end) return object;
   }
   return inspect(object);
