@@ -24,6 +24,7 @@ using abi::Registers;
 constexpr size_t kPageBytes = 4096;
 
 static_assert(STUB_BYTES == abi::kStubBytes);
+static_assert(STUB_COUNT == static_cast<int>(abi::Stub::Deferred) + 1);
 static_assert(REGISTER_HEAP_LIMIT == offsetof(Registers, heap_limit));
 static_assert(REGISTER_WRITTEN == offsetof(Registers, written));
 static_assert(REGISTER_TASK_STACK == offsetof(Registers, task_stack));

@@ -3,6 +3,7 @@
 
 // NOLINTBEGIN(modernize-macro-to-enum,cppcoreguidelines-macro-usage)
 #define STUB_BYTES 128
+#define STUB_COUNT 15
 #define REGISTER_HEAP_LIMIT 0x00
 #define REGISTER_BLACKHOLE 0x08
 #define REGISTER_WRITTEN 0x20

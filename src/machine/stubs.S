@@ -38,9 +38,9 @@ lazuli_stubs:
         .balign STUB_BYTES
         mov rax, [rbp]
         cmp rax, qword ptr gs:[REGISTER_UPDATABLE]
-        jne 1f
+        jne .Lupdate_slowly
         cmp r13, qword ptr gs:[REGISTER_HEAP_LIMIT]
-        ja 1f
+        ja .Lupdate_slowly
         mov [rbp + 8], r12
         cmp qword ptr gs:[REGISTER_DEFERRED_HEADER], 0
         jne .Ldefer
@@ -61,10 +61,6 @@ lazuli_stubs:
 2:      mov rax, r13
         mov rdx, r12
         ret
-1:      mov rbx, r12
-        mov r12, rbp
-        mov ebp, CALL_UPDATE
-        jmp .Lruntime
 
 // Indirection (hp, object)
         .balign STUB_BYTES
@@ -178,7 +174,15 @@ lazuli_stubs:
         mov rdx, [rbp + 8]
         ret
 
-// The rest of Update, in an eden. An immediate leads nowhere, so it need not wait.
+// The rest of Update.
+        .org lazuli_stubs + STUB_COUNT * STUB_BYTES  // This fails if any stub has grown too long.
+.Lupdate_slowly:
+        mov rbx, r12
+        mov r12, rbp
+        mov ebp, CALL_UPDATE
+        jmp .Lruntime
+
+// The same in an eden. An immediate leads nowhere, so it need not wait.
 .Ldefer:
         mov rdx, r12
         not r12
