@@ -114,22 +114,11 @@ sizeOfBoth :: IntSet -> IntSet -> Int
 {-# NOINLINE sizeOfBoth #-}
 sizeOfBoth left right = size left + size right
 
+-- | A search is far quicker than copying the path, and in many programs most keys are there already.
 insert, delete :: Int -> IntSet -> IntSet
-insert !key set = inspect set (singleton key) onLeaf onBranch onPacked
-  where
-    onLeaf base bits
-      | base == baseOf key = fullLeaf base (zipWords orInt bits (onlyBit key))
-      | otherwise = unionApart key (singleton key) base set
-    onBranch pivot left right
-      | not (covers pivot key) = link key (singleton key) pivot set
-      | key < pivot = Branch pivot (insert key left) right
-      | otherwise = Branch pivot left (insert key right)
-    onPacked pivot keys
-      | isAt at key keys = set
-      | covers pivot key && keyCount keys < mostPacked = Packed pivot (insertAt at key keys)
-      | otherwise = ofKeys 0 (keyCount keys + 1) (insertAt at key keys)
-      where
-        !at = rankOf key keys
+insert !key set = case set of
+  Leaf base a b c d | base == baseOf key -> fullLeaf base (zipWords orInt (Bitmap a b c d) (onlyBit key))
+  _ -> if member key set then set else insertNew key set
 delete !key set = inspect set Empty onLeaf onBranch onPacked
   where
     onLeaf base bits = if base == baseOf key then leaf base (zipWords andNot bits (onlyBit key)) else set
@@ -139,6 +128,22 @@ delete !key set = inspect set Empty onLeaf onBranch onPacked
     onPacked _ keys =
       let !at = rankOf key keys
        in if isAt at key keys then keeping set keys (everyPosition keys - shiftLeft 1 at) else set
+
+insertNew :: Int -> IntSet -> IntSet
+insertNew !key set = inspect set (singleton key) onLeaf onBranch onPacked
+  where
+    onLeaf base bits
+      | base == baseOf key = fullLeaf base (zipWords orInt bits (onlyBit key))
+      | otherwise = unionApart key (singleton key) base set
+    onBranch pivot left right
+      | not (covers pivot key) = link key (singleton key) pivot set
+      | otherwise = turn key pivot left right $ \side ->
+          let !new = insertNew key side in turn key pivot new left (\l -> turn key pivot right new (Branch pivot l))
+    onPacked pivot keys
+      | covers pivot key && keyCount keys < mostPacked = Packed pivot more
+      | otherwise = ofKeys 0 (keyCount keys + 1) more
+      where
+        !more = insertAt (rankOf key keys) key keys
 
 -- | The first keys are inserted. Later ones wait in a buffer, which grows with the set, and join it all at once.
 fromKeys :: [Int] -> IntSet
