@@ -5,6 +5,7 @@ import Control.Monad.Fix
 import Data.Bits (Bits, FiniteBits)
 import Lazuli.Ix (Ix)
 import Lazuli.Monad (Semigroup (..), liftA2)
+import Lazuli.Ord (ranked)
 import Lazuli.Read (readsApplied)
 import Lazuli.Show (showApplied)
 
@@ -17,6 +18,8 @@ newtype Down a = Down {getDown :: a}
   deriving newtype (Eq, Ix, Bits, FiniteBits, Num, Real, Floating, RealFrac, RealFloat)
 
 instance Ord a => Ord (Down a) where
+  {-# INLINE ranked #-}
+  ranked none use = ranked none (\rank -> use (\(Down a) -> -1 - rank a))
   compare (Down a) (Down b) = compare b a
 
 instance Show a => Show (Down a) where

@@ -14,7 +14,7 @@ class Eq a where
   a == b = not (a /= b)
   a /= b = not (a == b)
 
--- | The last method is hidden from programs.
+-- | The last two methods are hidden from programs.
 class Eq a => Ord a where
   compare :: a -> a -> Ordering
   (<), (<=), (>), (>=) :: a -> a -> Bool
@@ -23,7 +23,12 @@ class Eq a => Ord a where
   -- | A step down a search tree: the given result if two keys are equal, or else two Ints in the keys' order.
   steer :: a -> a -> r -> (Int -> Int -> r) -> r
 
+  -- | Gives the second argument a function to Int that keeps the order, if the type has one.
+  ranked :: r -> ((a -> Int) -> r) -> r
+
   {-# INLINE steer #-}
+  {-# INLINE ranked #-}
+  ranked none _ = none
   steer a b equal next = case compare a b of
     LT -> next 0 1
     GT -> next 1 0
@@ -66,6 +71,8 @@ instance Eq Int where
 instance Ord Int where
   {-# INLINE compare #-}
   {-# INLINE steer #-}
+  {-# INLINE ranked #-}
+  ranked _ use = use (\a -> a)
   steer a b equal next = if a == b then equal else next a b
   compare a b = compareByTests a b
   (<) = ltInt
@@ -82,6 +89,8 @@ instance Eq Char where
 instance Ord Char where
   {-# INLINE compare #-}
   {-# INLINE steer #-}
+  {-# INLINE ranked #-}
+  ranked _ use = use ord
   steer a b = steer (ord a) (ord b)
   compare a b = compareByTests a b
   (<) = coerce ltInt
@@ -96,6 +105,8 @@ instance Eq Word where
 instance Ord Word where
   {-# INLINE compare #-}
   {-# INLINE steer #-}
+  {-# INLINE ranked #-}
+  ranked _ use = use (\a -> coerce a + minInt)
   steer a b = steer (coerce a + minInt) (coerce b + minInt)
   compare a b = compareByTests a b
   (<) = coerce ltUnsigned
@@ -110,6 +121,8 @@ instance Eq Word64 where
 instance Ord Word64 where
   {-# INLINE compare #-}
   {-# INLINE steer #-}
+  {-# INLINE ranked #-}
+  ranked _ use = use (\a -> coerce a + minInt)
   steer a b = steer (coerce a + minInt) (coerce b + minInt)
   compare a b = compareByTests a b
   (<) = coerce ltUnsigned

@@ -5,16 +5,58 @@
 -- It makes exactly the comparisons of GHC's merge sort. So the first element costs linear time, and an
 -- inconsistent ordering gives the same result under both. Unlike nested lazy merges it updates no thunks between
 -- the levels, and so the collector never copies the intermediate lists.
+--
+-- A short list whose keys are machine words is sorted at once, by insertion. Nothing can tell, since the first
+-- element of two or more depends on every key.
 module Lazuli.Sort (sort, sortBy, sortOn) where
 
+import Lazuli.Ord (ranked)
+import Lazuli.Prim
+
 sort :: Ord a => [a] -> [a]
-sort xs = sortBy compare xs
+sort xs = ranked (general xs) (\rank -> ifShort (sortShort rank xs) (general xs) xs)
+  where
+    general list = sortBy compare list
 
 data Keyed k a = Keyed !k a
 
 sortOn :: Ord k => (a -> k) -> [a] -> [a]
 {-# INLINE sortOn #-}
-sortOn key xs = map (\(Keyed _ x) -> x) (sortKeyed (map (\x -> Keyed (key x) x) xs))
+sortOn key xs = ranked general (\rank -> ifShort (sortShort (\x -> rank (key x)) xs) general xs)
+  where
+    general = map (\(Keyed _ x) -> x) (sortKeyed (map (\x -> Keyed (key x) x) xs))
+
+-- | The function is given the length of a list of 2 to 64 elements.
+ifShort :: (Int -> r) -> r -> [a] -> r
+{-# INLINE ifShort #-}
+ifShort short other xs = let count = lengthBelow 65 xs in if count > 1 then short count else other
+
+-- | Or else 0.
+lengthBelow :: Int -> [a] -> Int
+{-# NOINLINE lengthBelow #-}
+lengthBelow limit = go 0
+  where
+    go !count (_ : rest) = if count + 1 == limit then 0 else go (count + 1) rest
+    go count [] = count
+
+sortShort :: (a -> Int) -> [a] -> Int -> [a]
+{-# INLINE sortShort #-}
+sortShort rank list count = let !keys = newBytes (8 * count); !items = newItems count noWinner in gather 0 keys items list
+  where
+    gather !at !keys !items (x : rest) = sink at keys items
+      where
+        sink !place !ks !xs
+          | place > 0, !before <- index64 ks (place - 1), before > key, Box y <- readItem xs (place - 1) =
+              let !ks' = write64 ks place before; !xs' = writeItem xs place y in sink (place - 1) ks' xs'
+          | otherwise = let !ks' = write64 ks place key; !xs' = writeItem xs place x in gather (at + 1) ks' xs' rest
+        !key = rank x
+    gather at _ items [] = listOf at items []
+
+-- | Puts so many items before a list.
+listOf :: Int -> Items a -> [a] -> [a]
+{-# NOINLINE listOf #-}
+listOf 0 !_ rest = rest
+listOf count items rest = case readItem items (count - 1) of Box x -> listOf (count - 1) items (x : rest)
 
 sortKeyed :: Ord k => [Keyed k a] -> [Keyed k a]
 sortKeyed xs = sortBy (\(Keyed a _) (Keyed b _) -> compare a b) xs
