@@ -46,6 +46,7 @@ import Lazuli.Trie
   , isSubmapOfBy, least, singleton, size, toAscList, union
   )
 import qualified Lazuli.Trie as Core
+import Lazuli.TrieDraft (upsertAll)
 import Prelude hiding (filter, foldl, foldr, lookup, map, null)
 
 infixl 9 !, !?, \\
@@ -68,7 +69,7 @@ fromListWith f pairs = fromListWithKey (\_ -> f) pairs
 
 fromListWithKey :: (Key -> a -> a -> a) -> [(Key, a)] -> IntMap a
 {-# INLINE fromListWithKey #-}
-fromListWithKey f pairs = List.foldl' (\m (key, x) -> insertWithKey f key x m) Tip pairs
+fromListWithKey f pairs = upsertAll Box (\key new old -> Box (f key new old)) pairs
 
 fromAscList :: [(Key, a)] -> IntMap a
 fromAscList pairs = fromAscListWith const pairs

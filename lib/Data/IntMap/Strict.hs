@@ -29,6 +29,7 @@ import qualified Lazuli.List as List
 import Lazuli.Prim (Box (..))
 import Lazuli.Radix (IntMap (Tip))
 import qualified Lazuli.Trie as Core
+import Lazuli.TrieDraft (upsertAll)
 import Prelude hiding (filter, foldl, foldr, lookup, map, null)
 
 singleton :: Key -> a -> IntMap a
@@ -47,7 +48,7 @@ fromListWith f pairs = fromListWithKey (\_ -> f) pairs
 
 fromListWithKey :: (Key -> a -> a -> a) -> [(Key, a)] -> IntMap a
 {-# INLINE fromListWithKey #-}
-fromListWithKey f pairs = List.foldl' (\m (key, x) -> insertWithKey f key x m) Tip pairs
+fromListWithKey f pairs = upsertAll (Box $!) (\key new old -> Box $! f key new old) pairs
 
 fromAscList :: [(Key, a)] -> IntMap a
 fromAscList pairs = fromAscListWith const pairs

@@ -50,7 +50,7 @@ fromListWith f pairs = fromListWithKey (\_ -> f) pairs
 
 fromListWithKey :: Ord k => (k -> a -> a -> a) -> [(k, a)] -> Map k a
 {-# INLINE fromListWithKey #-}
-fromListWithKey f pairs = List.foldl' (\m (key, x) -> insertWithKey f key x m) Tip pairs
+fromListWithKey f pairs = Core.upsertAll (Box $!) (\key new old -> Box $! f key new old) Tip pairs
 
 fromAscList :: Eq k => [(k, a)] -> Map k a
 fromAscList pairs = fromAscListWith const pairs
