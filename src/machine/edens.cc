@@ -120,13 +120,15 @@ void Machine::leave_eden(Evaluator& self, std::initializer_list<Value*> roots, b
   const uint64_t* const deferred = std::exchange(regs.deferred, nullptr);
   const bool was_asked = regs.is_eden_wanted && regs.is_eden_wanted.exchange(false);
   heap_.evacuate_eden(was_asked ? kAskedCostWords : 0, [&](heap::Collector& collector) {
+    // These come first. What an old thunk leads to would otherwise be promoted in a stop, by one thread.
+    const auto trace = [&](Value* slot) { collector.trace_slot(slot); };
+    for_each_slot(std::exchange(regs.written, nullptr), trace);
+    for_each_slot(deferred, trace);
+    collector.drain();
     stack.evacuate(collector);
     for (Value* root : roots) {
       if (root != nullptr) collector.trace(*root);
     }
-    const auto trace = [&](Value* slot) { collector.trace_slot(slot); };
-    for_each_slot(std::exchange(regs.written, nullptr), trace);
-    for_each_slot(deferred, trace);
     collector.drain();
     self.sparks.sweep(collector);
   });
