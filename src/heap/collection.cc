@@ -125,9 +125,9 @@ void Collection::trace_part(Collector& collector, size_t part) {
   Allocator& allocator = spaces_.allocators[part];
   const uint64_t copied_before = collector.tally_.copied_words();
   collector.tally_.allocated_words += spaces_.empty_nursery(part);
-  collector.renew_near();
-  for (Roots* one : roots_) one->trace_part(collector, part);
   collector.trace_allocations(allocator);
+  for (Roots* one : roots_) one->trace_part(collector, part);
+  collector.drain();
   allocator.copied_words = collector.tally_.copied_words() - copied_before;
 }
 

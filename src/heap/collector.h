@@ -39,8 +39,7 @@ using Witness = std::function<void(Value)>;
 enum class Ageing : uint8_t {
   AtOnce,
   Usual,
-  Slow,   // For what a running task holds. See Note [Suspended work].
-  Never,  // The collector's own, for the nearest of that.
+  Slow,  // For what a running task holds. See Note [Suspended work].
 };
 
 class alignas(kCacheLineBytes) Collector {
@@ -94,10 +93,6 @@ class alignas(kCacheLineBytes) Collector {
     uint64_t* end = nullptr;
     Value* put_off = nullptr;  // The last slot whose long object was prefetched.
   };
-  struct Near {
-    Value* slot;
-    int data_steps;  // Constructors in a row that may still be passed.
-  };
   struct Seen {
     Value value;
     Header header;
@@ -111,9 +106,6 @@ class alignas(kCacheLineBytes) Collector {
   Tally take_tally() { return std::exchange(tally_, {}); }
   [[nodiscard]] bool is_shared() const;
   void renew_lingering();
-  void renew_near();
-  void keep_near(Near near);
-  void keep_all_near();
   void trace_allocations(Allocator& allocator);
   void push(std::span<Value* const> slots);
 
@@ -156,11 +148,7 @@ class alignas(kCacheLineBytes) Collector {
   uint64_t* survivor_end_ = nullptr;
   // What may still stay young for a second time.
   ptrdiff_t lingering_words_ = 0;
-  bool may_linger_ = false;
-  // The same for what is near a running task, for each part. It may use the whole survivor slice.
-  ptrdiff_t near_words_ = 0;
-  uint64_t* near_end_ = nullptr;
-  std::vector<Near> near_;  // A queue.
+  uint32_t lingering_kinds_ = 0;
   uint64_t next_lingering_trial_ = 0;  // The number of a collection.
   // A stack of slots that wait to be copied from. An odd address stands for a piece of an array, and
   // one also lies below the bottom.

@@ -65,7 +65,7 @@ class Collector::Loop {
         nursery_part_(collector.survivor_top_ < collector.survivor_end_
                           ? reinterpret_cast<uint64_t>(collector.new_from_) / Spaces::kPartBytes
                           : 0),
-        lingering_part_(nursery_part_ != 0 && collector.may_linger_ && collector.lingering_words_ > 0
+        lingering_part_(nursery_part_ != 0 && collector.lingering_words_ > 0
                             ? young_ / Spaces::kPartBytes + 2 * (collector.spaces_.side ^ 1)
                             : 0),
         low_(kMajor ? std::min(collector.young_from_, collector.tables_.base) : collector.is_evacuating_ ? young_ : collector.young_from_),
@@ -153,7 +153,8 @@ class Collector::Loop {
           return;
         }
         const bool is_slot_young = is_young(reinterpret_cast<uint64_t>(slot));
-        const bool lingers = is_slot_young & (value.bits / Spaces::kPartBytes == lingering_part_);
+        const bool lingers = is_slot_young & (value.bits / Spaces::kPartBytes == lingering_part_) &
+                             is_of(self_.lingering_kinds_, header);
         const bool stays_young =
             (is_slot_young & (value.bits / Spaces::kPartBytes == nursery_part_)) | lingers;
         uint64_t* const to = __builtin_unpredictable(stays_young) ? survivor_top_ : old_top;
