@@ -31,6 +31,8 @@
 // Registers::sparks. ArrayWrite and Stub::Update push {previous cell, the address of a slot of an object that
 // is not near} on Registers::written. ArrayIndex may replace an Indirection in any array by its value, if
 // that is not young, and logs nothing.
+//
+// Edens. Between any two calls, hp may be in the evaluator's nursery or in its eden: see Note [Edens].
 #pragma once
 
 #include <array>

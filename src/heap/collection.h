@@ -34,9 +34,9 @@ class Collection : private Crew::Work {
     Tally tally;
     size_t hole_bytes = 0;
     uint64_t busiest_words = 0;  // Kept by one thread.
-    uint64_t eden_words = 0;  // Allocated there since the last collection. The heap fills these two in.
+    uint64_t eden_words = 0;     // Allocated there since the last collection. The heap fills these two in.
     uint64_t busiest_eden_words = 0;
-    Duration tracing{};          // The part that threads can share.
+    Duration tracing{};  // The part that threads can share.
   };
 
   Collection(Spaces& spaces, Signal& signal);

@@ -68,11 +68,14 @@ class Collector::Loop {
         lingering_part_(nursery_part_ != 0 && collector.lingering_words_ > 0
                             ? young_ / Spaces::kPartBytes + 2 * (collector.spaces_.side ^ 1)
                             : 0),
-        low_(kMajor ? std::min(collector.young_from_, collector.tables_.base) : collector.is_evacuating_ ? young_ : collector.young_from_),
+        low_(kMajor                     ? std::min(collector.young_from_, collector.tables_.base)
+             : collector.is_evacuating_ ? young_
+                                        : collector.young_from_),
         range_(kMajor ? std::max(collector.young_from_ + kCondemnedYoungBytes,
                                  collector.tables_.base + Arena::kBytes) -
                             low_
-                      : collector.is_evacuating_ ? collector.spaces_.young.bytes() : kCondemnedYoungBytes),
+               : collector.is_evacuating_ ? collector.spaces_.young.bytes()
+                                          : kCondemnedYoungBytes),
         survivor_top_(collector.survivor_top_) {}
 
   [[gnu::always_inline]] void run() {
@@ -275,8 +278,7 @@ template <bool kMajor, bool kShared>
 
 void Collector::keep_pending() {
   const auto is_last_list = [&] { return pending_ - bottom_ <= kFewLanes && collection_.crew().is_alone(); };
-  if (is_shared() && !is_last_list())
-    return major_ ? run_loop<true, true>() : run_loop<false, true>();
+  if (is_shared() && !is_last_list()) return major_ ? run_loop<true, true>() : run_loop<false, true>();
   major_ ? run_loop<true, false>() : run_loop<false, false>();
 }
 

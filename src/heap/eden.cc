@@ -7,8 +7,7 @@ namespace lazuli::heap {
 namespace {
 
 // Costs are in words that are copied.
-const size_t kAllocatedPerCost = getenv("XC") ? atoi(getenv("XC")) : 4;
-const size_t kWords = getenv("XE") ? atoi(getenv("XE")) * 128 : Spaces::kEdenWords;
+constexpr size_t kAllocatedPerCost = 2;
 constexpr size_t kEvacuationWords = 128;
 constexpr ptrdiff_t kFirstCreditWords = Spaces::kEdenWords / 16;
 constexpr ptrdiff_t kMostCreditWords = Spaces::kEdenWords;
@@ -29,15 +28,15 @@ void Eden::swap_with_nursery() {
 }
 
 void Eden::open() {
-  nursery_ = {begin_, begin_, 2 * kWords};
+  nursery_ = {begin_, begin_, 2 * Spaces::kEdenWords};
   swap_with_nursery();
 }
 
-Collector& Eden::begin_evacuation(bool promotes) {
+Collector& Eden::begin_evacuation() {
   filled_words_ = allocator_.top - begin_;
   swap_with_nursery();
   nursery_ = {};
-  collector_.join_evacuation({allocator_.top, promotes ? allocator_.top : allocator_.nursery + allocator_.room_words});
+  collector_.join_evacuation({allocator_.top, allocator_.nursery + allocator_.room_words});
   return collector_;
 }
 
@@ -47,8 +46,9 @@ size_t Eden::end_evacuation(size_t cost_words) {
   use_.allocated_words += filled_words_;
   use_.evacuated_words += tally.survivor_words;
   use_.promoted_words += tally.promoted_words;
-  credit_words_ += static_cast<ptrdiff_t>(filled_words_ / kAllocatedPerCost) -
-                   static_cast<ptrdiff_t>(kEvacuationWords + cost_words + tally.copied_words() + tally.root_words);
+  credit_words_ +=
+      static_cast<ptrdiff_t>(filled_words_ / kAllocatedPerCost) -
+      static_cast<ptrdiff_t>(kEvacuationWords + cost_words + tally.copied_words() + tally.root_words);
   credit_words_ = std::min(credit_words_, kMostCreditWords);
   if (credit_words_ < 0) {
     credit_words_ = kFirstCreditWords;

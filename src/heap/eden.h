@@ -2,15 +2,17 @@
 //
 // Note [Edens]
 // Nurseries that are collected together must be large, since every stop waits for the thread that has most to
-// copy. Then they fit no cache. So running code allocates in an eden, which does fit, and copies what survives
-// to its nursery: it *evacuates* the eden. Nurseries then fill with survivors only, in order, and slowly.
+// copy. Then they fit no cache. So running code allocates in an eden, which does fit, and copies what
+// survives to its nursery: it *evacuates* the eden. Nurseries then fill with survivors only, in order, and
+// slowly.
 //
 // That needs no stop because nobody else can reach an eden. Only these point into one:
 //
 //   the stack and the sparks of the run      The eden is evacuated before the run ends, and before any call
 //                                            of the runtime that might keep a value or wait.
 //   arrays and cells that the run has written    Others can reach those only through a thunk that it updates.
-//   thunks outside the eden that it has updated  Such an update is *deferred*: the thunk has its value, but it
+//   thunks outside the eden that it has updated  Such an update is *deferred*: the thunk has its value, but
+//   it
 //                                            stays a blackhole to all others until the evacuation.
 //
 //   Blackhole --updated in an eden--> deferred --evacuation--> Indirection
@@ -18,8 +20,8 @@
 // So all code but a run's own sees a heap without edens, in which some updates come a little late. Whoever
 // enters a deferred thunk has its owner evacuate at once. machine/edens.cc has the machine's side.
 //
-// An eden costs a copy, and work that is shared finely has it evacuated all the time. So it is used only while
-// that costs little beside what was allocated in it. Not thread-safe.
+// An eden costs a copy, and work that is shared finely has it evacuated all the time. So it is used only
+// while that costs little beside what was allocated in it. Not thread-safe.
 #pragma once
 
 #include <cstddef>
@@ -50,7 +52,7 @@ class alignas(kCacheLineBytes) Eden {
   // Its evaluator's Allocator then stands for the eden.
   void open();
   // Between these two, the collector is given all that points into the eden. Slots outside it may be old.
-  Collector& begin_evacuation(bool promotes);
+  Collector& begin_evacuation();
   // Gives the words that were promoted. `cost_words` is for whatever else the evacuation has cost.
   size_t end_evacuation(size_t cost_words);
 

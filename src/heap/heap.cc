@@ -56,8 +56,7 @@ void Heap::evacuate_eden(size_t cost_words, absl::FunctionRef<void(Collector&)> 
   // Collections also count what has been allocated, and drop what is held weakly.
   constexpr size_t kMostEdensPerCollection = 256;
   Eden& eden = edens_[this_evaluator()];
-  static const bool xp = getenv("XP");
-  trace(eden.begin_evacuation(xp && pacing_.promotes_early()));
+  trace(eden.begin_evacuation());
   const size_t promoted_words = eden.end_evacuation(cost_words);
   Allocator& own = allocator();
   own.born_old_bytes += promoted_words * kWordBytes;
@@ -128,8 +127,11 @@ void Heap::run_collection(const Collection::Plan& plan, Time start) noexcept {
   spaces_.nursery_words = pacing_.nursery_bytes() / kWordBytes;
 
   const Tally& tally = result.tally;
-  statistics_.allocated_bytes += (tally.allocated_words + edens.allocated_words - edens.evacuated_words) * kWordBytes + born_old_bytes_.exchange(0);
-  statistics_.copied_bytes += (tally.copied_words() + edens.evacuated_words + edens.promoted_words) * kWordBytes;
+  statistics_.allocated_bytes +=
+      (tally.allocated_words + edens.allocated_words - edens.evacuated_words) * kWordBytes +
+      born_old_bytes_.exchange(0);
+  statistics_.copied_bytes +=
+      (tally.copied_words() + edens.evacuated_words + edens.promoted_words) * kWordBytes;
   statistics_.promoted_bytes += edens.promoted_words * kWordBytes;
   statistics_.eden_promoted_bytes += edens.promoted_words * kWordBytes;
   if (plan.is_major) {
@@ -151,12 +153,14 @@ void Heap::run_collection(const Collection::Plan& plan, Time start) noexcept {
   constexpr size_t kWordsPerKiB = 1024 / kWordBytes;
   spdlog::trace(
       "{} collection: ran_us={} stopping_us={} tracing_us={} rest_us={} allocated_kib={} survived_kib={} "
-      "promoted_kib={} marked_kib={} busiest_kib={} old_kib={} nursery_kib={} edens_kib={} evacuated_kib={} eden_promoted_kib={}",
+      "promoted_kib={} marked_kib={} busiest_kib={} old_kib={} nursery_kib={} edens_kib={} evacuated_kib={} "
+      "eden_promoted_kib={}",
       plan.is_major ? "major" : "minor", running / 1us, (stopped_at - start) / 1us, result.tracing / 1us,
       (resumed_at_ - stopped_at - result.tracing) / 1us, tally.allocated_words / kWordsPerKiB,
       tally.survivor_words / kWordsPerKiB, tally.promoted_words / kWordsPerKiB,
       tally.marked_words / kWordsPerKiB, result.busiest_words / kWordsPerKiB, old_bytes() >> 10,
-      spaces_.nursery_words / kWordsPerKiB, edens.allocated_words / kWordsPerKiB, edens.evacuated_words / kWordsPerKiB, edens.promoted_words / kWordsPerKiB);
+      spaces_.nursery_words / kWordsPerKiB, edens.allocated_words / kWordsPerKiB,
+      edens.evacuated_words / kWordsPerKiB, edens.promoted_words / kWordsPerKiB);
   const Duration took = options_.is_timed ? resumed_at_ - start
                                           : 3us + Duration(4 * (tally.copied_words() + tally.marked_words));
   statistics_.collection_time += took;

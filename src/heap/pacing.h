@@ -39,7 +39,6 @@ class Pacing {
     return std::max(spare_bytes_ + live_bytes_, expected_bytes_) - live_bytes_;
   }
 
-  [[nodiscard]] bool promotes_early() const { return threads_ > 1 && early_promotions_ > 0; }
   [[nodiscard]] Collection::Plan plan(bool must_be_major, size_t old_bytes, bool has_helpers) const;
   void note(const Collection::Plan& plan, const Collection::Result& result, size_t old_before_bytes,
             const Timing& timing);

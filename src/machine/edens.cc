@@ -112,7 +112,7 @@ void Machine::leave_eden_for(Evaluator& self, uint64_t call, uint64_t& a, uint64
 }
 
 void Machine::leave_eden(Evaluator& self, std::initializer_list<Value*> roots, bool has_blocked) {
-  constexpr size_t kAskedCostWords = 2048;  // Another evaluator has stood still.
+  constexpr size_t kAskedCostWords = 8192;  // Another evaluator has stood still.
   abi::Registers& regs = self.registers;
   Stack& stack = self.task->stack;
   stack.suspend(regs);
@@ -133,7 +133,9 @@ void Machine::leave_eden(Evaluator& self, std::initializer_list<Value*> roots, b
     self.sparks.sweep(collector);
   });
   // Others may now follow them.
-  for_each_slot(deferred, [](Value* slot) { Value{reinterpret_cast<uint64_t>(slot - 1)}.set_header(abi::kIndirection); });
+  for_each_slot(deferred, [](Value* slot) {
+    Value{reinterpret_cast<uint64_t>(slot - 1)}.set_header(abi::kIndirection);
+  });
   regs.has_sparks.store(self.sparks.size() > 0);
   regs.deferred_header = 0;
   regs.nursery_limit = heap_.limit();

@@ -45,7 +45,8 @@ void PrivateThunks::begin_eden() {
   if (nurseries_.size() == 1) return;
   regs.private_from = reinterpret_cast<uint64_t>(heap_.nursery());
   regs.private_bytes = 2 * heap::Spaces::kEdenWords * heap::kWordBytes;
-  regs.own_pages = own().claims_plainly.load(std::memory_order_relaxed) ? 1 + heap::this_evaluator() : kNoPages;
+  regs.own_pages =
+      own().claims_plainly.load(std::memory_order_relaxed) ? 1 + heap::this_evaluator() : kNoPages;
 }
 
 // It is empty, so nobody is about to claim anything in it.

@@ -15,6 +15,12 @@ def test_threads_give_evals_outcome(make_cluster, first, nodes, threads, nursery
     assert [check(cluster, number) for number in range(first, first + 32)] == [None] * 32
 
 
+@pytest.mark.parametrize("first, nodes, threads, nursery", [(128, 1, 8, 4096), (144, 2, 3, 0)])
+def test_threads_that_always_use_edens_give_evals_outcome(make_cluster, first, nodes, threads, nursery):
+    cluster = make_cluster(nodes, "--threads", threads, LAZULI_NURSERY_BYTES=nursery, LAZULI_SWITCHES="+edens")
+    assert [check(cluster, number) for number in range(first, first + 16)] == [None] * 16
+
+
 FORK = """
 import Control.Parallel.Strategies
 go :: Int -> Int

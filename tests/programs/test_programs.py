@@ -1,6 +1,7 @@
 """Every program here gives GHC's output under `lazuli eval`, or fails as its .err file says."""
 
 import os
+import re
 import subprocess
 
 import pytest
@@ -10,6 +11,7 @@ TIMEOUT_SECONDS = 120
 PROGRAMS = list(find_programs())
 SUCCEEDING = [program for program in PROGRAMS if not program.must_fail]
 FAILING = [program for program in PROGRAMS if program.must_fail]
+MUTATING = [program for program in SUCCEEDING if re.search(rb"runST|IORef|fromListWith", program.source.read_bytes())]
 
 
 def name_of(program: Program) -> str:
@@ -39,6 +41,11 @@ def test_prints_what_ghc_prints(program: Program) -> None:
 @pytest.mark.parametrize("program", SUCCEEDING, ids=name_of)
 def test_survives_constant_collection(program: Program) -> None:
     assert_prints_expected(program, evaluate(program, LAZULI_NURSERY_BYTES="4096"))
+
+
+@pytest.mark.parametrize("program", MUTATING, ids=name_of)
+def test_survives_constant_evacuation(program: Program) -> None:
+    assert_prints_expected(program, evaluate(program, LAZULI_NURSERY_BYTES="4096", LAZULI_SWITCHES="+edens"))
 
 
 @pytest.mark.parametrize("program", FAILING, ids=name_of)
