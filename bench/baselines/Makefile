@@ -11,6 +11,8 @@ $(OUT)/%_mpi: %_mpi.cc $(wildcard *.h) | $(OUT)
 	mpicxx $(CXXFLAGS) -DOMPI_SKIP_MPICXX $< -o $@
 $(OUT)/%_literal: %.cc $(wildcard *.h) | $(OUT)
 	$(CXX) $(CXXFLAGS) -DLITERAL $< -o $@
+$(OUT)/%: searches/%.cc searches/common.h | $(OUT)
+	$(CXX) $(CXXFLAGS) $< -o $@
 $(OUT)/%: %.cc $(wildcard *.h) | $(OUT)
 	$(CXX) $(CXXFLAGS) $< -o $@
 $(OUT):

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Times array programs on one core: those of flat/ beside C++, and those of solvers/ beside `ghc -O2`.
+"""Times programs on one core: flat/ and ordinary searches beside C++, and solvers/ beside `ghc -O2`.
 
 Each time is the least of several alternating runs. Lazuli's leaves out compiling.
 """
@@ -23,6 +23,14 @@ FLAT = {
     "Alignment": ("alignment", "128 180 1"), "Protocol": ("protocol", "8 6 200"), "Chomp": ("bchomp", "9 11 4000 1"),
     "Visited": ("visited", "5 32"),
 }
+# The set of the Haskell program, and the arguments of both. The C++ program is in searches/.
+TREES = {
+    "apollonian": ("blind", "500000"), "bisection": ("blind", "44 20 1 2"), "postwords": ("blind", "4 4 1000 5"),
+    "spinglass": ("blind", "12 4000 1"), "chains": ("seen", "2000 2130"), "graceful": ("seen", "12 2"),
+    "onefactor": ("seen", "14 14 1 2 3"), "snakes": ("seen", "7 17 10"),
+}
+HEAVY = {"homometric": ("blind", "32 9"), "meanders": ("blind", "16 16"), "restack": ("blind", "12 8 700 1")}
+SEARCHES = TREES | HEAVY
 SOLVERS = {
     "Latin": "8", "Floyd": "600", "Walk": "300 50000", "Cube": "150 20", "Links": "12", "Watched": "8",
     "Tiles": "13 5 4 10 9 12 8 14 2 3 7 1 0 15 11 6", "Roads": "500 10", "Anneal": "300 10000000", "Schur": "4 18",
@@ -30,8 +38,8 @@ SOLVERS = {
 
 
 def build_rival(name: str, folder: Path) -> Path:
-    if name in FLAT:
-        binary = folder / FLAT[name][0]
+    if name not in SOLVERS:
+        binary = folder / (FLAT[name][0] if name in FLAT else name)
         subprocess.check_call(["make", "-s", "-C", HERE, f"OUT={folder}", binary])
     else:
         binary = folder / name
@@ -40,10 +48,19 @@ def build_rival(name: str, folder: Path) -> Path:
     return binary
 
 
+def program(name: str) -> tuple[Path, str]:
+    """Its source and its arguments."""
+    if name in FLAT:
+        return HERE / f"flat/{name}Flat.hs", FLAT[name][1]
+    if name in SEARCHES:
+        return HERE.parent / SEARCHES[name][0] / name / "Main.hs", SEARCHES[name][1]
+    return HERE / f"solvers/{name}.hs", SOLVERS[name]
+
+
 def compare(name: str, runs: int, folder: Path) -> tuple[float, float]:
     rival = build_rival(name, folder)
-    source = HERE / (f"flat/{name}Flat.hs" if name in FLAT else f"solvers/{name}.hs")
-    args = (FLAT[name][1] if name in FLAT else SOLVERS[name]).split()
+    source, words = program(name)
+    args = words.split()
     theirs, ours = [], []
     for _ in range(runs):
         began = time.monotonic()
@@ -64,7 +81,7 @@ def main() -> None:
     parser.add_argument("--binaries", type=Path, default=Path(tempfile.gettempdir()) / "lazuli-baselines")
     options = parser.parse_args()
     options.binaries.mkdir(parents=True, exist_ok=True)
-    for rival, names in (("C++", list(FLAT)), ("GHC", list(SOLVERS))):
+    for rival, names in (("C++", list(FLAT)), ("C++", list(TREES)), ("C++", list(HEAVY)), ("GHC", list(SOLVERS))):
         print(f"{'':12}{rival:>8}{'Lazuli':>8}{'Ratio':>8}")
         ratios = []
         for name in names:
