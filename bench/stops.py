@@ -20,6 +20,7 @@ import catalogue
 from contenders import Case, Cluster, Failure, Layout, Sample, local_cluster
 from layouts import choose
 
+SIZES = ["survived", "promoted", "marked", "edens", "evacuated", "eden_promoted"]
 LINE = re.compile(r"(minor|major) collection: (.*)")
 
 
@@ -30,8 +31,7 @@ def summary(lines: list[str], kind: str) -> str:
             total.update({name: int(value) for name, value in re.findall(r"(\w+)=(\d+)", match[2])}, count=1)
     kept = total["survived_kib"] + total["promoted_kib"] + total["marked_kib"]
     times = " ".join(f"{name} {total[name + '_us'] // 1000}" for name in ["stopping", "tracing", "rest"])
-    sizes = " ".join(f"{name} {total[name + '_kib'] >> 10}" for name in ["survived", "promoted", "marked", "edens", "evacuated", "eden_promoted"]
-                     if total[name + "_kib"] >> 10)
+    sizes = " ".join(f"{name} {total[name + '_kib'] >> 10}" for name in SIZES if total[name + "_kib"] >> 10)
     return f"{total['count']} {kind}: {times}; {sizes} width {kept / max(total['busiest_kib'], 1):.1f}"
 
 
