@@ -61,3 +61,27 @@ New objects still pause for 2.3 s a gigabyte: marking 0.4, encoding 0.4, packing
 - A hand-written NH looked like the only way to hash at the speed of memory. The library's Poly1305 was quicker.
 - Loading a chunk as intact seemed free. But a restore also resets the collector's pacing, so a job with short runs might never have a major collection, and its
   garbage would only grow. Hence the rule that a part which has doubled is traced afresh.
+
+## On the nodes' own disks
+
+Once a restore built on its files, two older choices began to cost.
+
+| Problem | Rule | Its price |
+| --- | --- | --- |
+| Partners go by places in the sorted list of machines, so one replacement shifted nearly every group, and every base was copied again | A part keeps its partners while they are members | The groups drift apart. At worst each part has its own set of machines, and a random tenth takes some part four times as often. Groups that are cut from a ring of hashes would be stable, but have about as many sets |
+| A job's mail shares a link with the copies, and waited behind portions of 4 MiB | A copy asks for 10 ms of the link at a time | By estimate, a copy at 150 MB/s gets 69% of the link in place of 79% |
+| Only a running job makes new copies, so a held or cancelled one lost its snapshots as machines were replaced | A leaving node hands its files to *heirs*, chosen by a hash of the file's name | Up to twice the usual copies. Choosing the leaver's own partners would make several new ones for each that goes |
+
+A host still reads a part from one keeper, over one connection. Between virtual machines that carries 15 to 150 MB/s, where all connections together carry 390.
+Reading from three keepers in turn would be held to the slowest of them, so it needs the list of a file's portions first, and was not built.
+
+## Deposits and spares are not blobs yet
+
+The plan was one store in the node under all three. Snapshots' files have it, in `src/blob` and `src/node/blobs`. The other two keep their protocols:
+
+| | Why |
+| --- | --- |
+| A deposit | It is an ordinary value of its keeper's heap, so holds, censuses, limits of memory and snapshots cover it with no code of their own. In the node each of those would need a lease, which is more than the 290 lines that would go. Its bytes are written to a snapshot once, as a lot |
+| A spare | It goes to the worker that will own the shard, which can then load it with no link. It lives for a round or two, and the files of the node's store are flushed and checked |
+
+So a table's new blocks can still cross the network twice: as a spare, and in a snapshot.

@@ -449,6 +449,29 @@ std::map<std::string, std::vector<fs::path>> copies_by_name(const SnapshotSite& 
   return copies;
 }
 
+TEST(Partners, StayTheSameWhenAnotherNodeIsReplacedSoFewFilesAreCopiedAgain) {
+  constexpr size_t kNodes = 8;
+  SnapshotSite site(long_sparks(), {.nodes = kNodes});
+  ASSERT_TRUE(site.await_commits(12));
+  const auto before = copies_by_name(site);
+  const size_t root = site.beside_root();
+  site.start_node(kNodes);
+  site.run_for(1s);
+  site.kill_root();
+  fs::remove_all(site.folder() / fmt::format("node{}", root));
+  ASSERT_TRUE(site.await_commits(3));
+  size_t bases = 0;
+  size_t new_copies = 0;
+  for (const auto& [name, copies] : copies_by_name(site)) {
+    if (!before.contains(name)) continue;
+    ++bases;
+    new_copies += std::ranges::count_if(
+        copies, [&](const fs::path& copy) { return std::ranges::count(before.at(name), copy) == 0; });
+  }
+  EXPECT_GE(bases, kNodes - 2);
+  EXPECT_LE(new_copies, bases / 2);
+}
+
 TEST(Heirs, KeepTheFilesOfAStoppedJobWhileAllNodesAreReplacedTwiceAndDoNotMultiplyThem) {
   constexpr size_t kNodes = 9;
   SnapshotSite site(long_sparks(), {.nodes = kNodes});

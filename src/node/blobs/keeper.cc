@@ -74,8 +74,10 @@ void Keeper::serve(const net::Peer& from, wire::PartRequest request, OnReply don
       return write({from, file}, std::move(request), done);
     case wire::PartRequest::kRead:
       return try_vaults(
-          [=, at = bookmark_of(request.read())](Vault& vault, OnReply answer) {
-            vault.read(file, hash, at, replying(std::move(answer)));
+          [=, at = bookmark_of(request.read()),
+           portion_bytes = request.portion_bytes() > 0 ? request.portion_bytes() : kPortionBytes](
+              Vault& vault, OnReply answer) {
+            vault.read(file, hash, at, replying(std::move(answer)), portion_bytes);
           },
           std::move(done));
     case wire::PartRequest::kSpread:
@@ -175,11 +177,14 @@ void Keeper::spread(const Finished& file, wire::PartRequest request, OnReply don
       reply.obstacle().empty() ? spread(file, request, done) : done(std::move(reply));
     });
   }
+  std::vector<net::Peer> former;
+  for (const std::string& keeper : request.former_keepers()) former.push_back(net::Peer::from_bytes(keeper));
   request.set_keep(file.turn);
-  check(file, [this, plea = std::move(request), done = std::move(done)](wire::PartReply reply) {
+  check(file, [this, former, plea = std::move(request), done = std::move(done)](wire::PartReply reply) {
     if (!reply.obstacle().empty() || reply.is_shared()) return done(std::move(reply));
     reply.add_keepers(transport_.self().bytes());
-    const auto spreading = std::make_shared<Spreading>(plea, partners_.choose(), std::move(reply), done);
+    const auto spreading =
+        std::make_shared<Spreading>(plea, partners_.choose(former), std::move(reply), done);
     if (spreading->partners.wanted == 0) return done(spreading->reply);
     for (size_t copies = spreading->partners.wanted; copies > 0; --copies) ask_next_partner(spreading);
   });
@@ -236,6 +241,10 @@ void Keeper::inherit(const net::Peer& source, const Finished& file, OnReply done
 // The same pieces under the same key make the same file. It asks for more only as the disk keeps up.
 void Keeper::copy(const net::Peer& source, wire::PartRequest read, const Target& target,
                   const OnReply& done) {
+  // The job's own bulk messages wait behind a portion.
+  constexpr Duration kLongestPortion = 10ms;
+  read.set_portion_bytes(
+      1 + static_cast<uint64_t>(transport_.estimate(source).bytes_per_second * seconds(kLongestPortion)));
   partners_.call(source, read, [=, this](wire::PartReply portion) mutable {
     if (!portion.obstacle().empty()) return done(std::move(portion));
     if (portion.pieces().empty() && portion.has_next()) return done(refusal_for("its keeper gave nothing"));

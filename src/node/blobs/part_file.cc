@@ -12,7 +12,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxPieceBytes = size_t{4} << 20;
-constexpr int64_t kPortionBytes = 4 << 20;
 constexpr off_t kFlushBytes = 8 << 20;
 constexpr off_t kMostUnwrittenBytes = 4 * kFlushBytes;
 // What snapshots leave free of the disk, which may be a replica's too: a part of it, up to a bound.
@@ -43,12 +42,12 @@ Hash extend_hash(const Hash& so_far, std::string_view sealed) {
 
 template <typename IsWanted>
 Portion walk(const fs::path& path, const Hash& key, const std::optional<Hash>& expected, Bookmark& at,
-             IsWanted is_wanted) {
+             IsWanted is_wanted, int64_t portion_bytes = kPortionBytes) {
   const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   if (!file.valid() && (errno == ENOENT || errno == ENOTDIR)) throw LackingFile("{}", system_reason());
   if (!file.valid()) throw Error("{}", system_reason());
   Portion portion;
-  for (const int64_t start = at.offset; at.offset - start < kPortionBytes; ++at.pieces) {
+  for (const int64_t start = at.offset; at.offset - start < portion_bytes; ++at.pieces) {
     const std::string head = read_at(file, at.offset, sizeof(uint64_t), /*may_end=*/true);
     if (head.empty() && expected && at.hash != expected)
       throw LackingFile("it is not the part that the job's record names");
@@ -84,12 +83,15 @@ Hash hash_of_file(const fs::path& path) {
   return at.hash;
 }
 
-Portion read_portion(const Twins& paths, const Hash& key, const Hash& hash, Bookmark at) {
+Portion read_portion(const Twins& paths, const Hash& key, const Hash& hash, Bookmark at,
+                     uint64_t portion_bytes) {
   std::exception_ptr failure;
   for (const fs::path& path : paths) {
     try {
       Bookmark moved = at;
-      return walk(path, key, hash, moved, [](const Bookmark& /*piece*/) { return true; });
+      return walk(
+          path, key, hash, moved, [](const Bookmark& /*piece*/) { return true; },
+          static_cast<int64_t>(std::min<uint64_t>(portion_bytes, kPortionBytes)));
     } catch (const LackingFile&) {
       if (!failure) failure = std::current_exception();
     } catch (const Error&) {

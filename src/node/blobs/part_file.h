@@ -26,6 +26,9 @@ struct Bookmark {
   Hash hash;
 };
 
+// A portion ends with the piece that takes it to so many bytes.
+inline constexpr int64_t kPortionBytes = 4 << 20;
+
 struct Portion {
   std::vector<std::string> pieces;
   std::optional<Bookmark> next;  // Unless the file has ended.
@@ -40,7 +43,8 @@ bool is_file_name(std::string_view name);
 Hash hash_of_file(const std::filesystem::path& path);
 
 // From the first in which it is sound. It is lacking only if it is in all.
-Portion read_portion(const Twins& paths, const Hash& key, const Hash& hash, Bookmark at);
+Portion read_portion(const Twins& paths, const Hash& key, const Hash& hash, Bookmark at,
+                     uint64_t portion_bytes);
 
 inline constexpr uint32_t kTurnsToCheckAll = 8;
 inline constexpr uint32_t kNoTurn = 0;  // Only the tags are read.

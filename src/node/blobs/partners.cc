@@ -60,7 +60,7 @@ void Partners::on_peer_lost(const net::Peer& peer) {
   for (const OnReply& done : lost) done(reply);
 }
 
-Partners::Choice Partners::choose() const {
+Partners::Choice Partners::choose(const std::vector<net::Peer>& former_keepers) const {
   const net::Peer self = transport_.self();
   std::vector<net::Peer> nodes = store_.members();
   // One that is draining is no member.
@@ -70,7 +70,19 @@ Partners::Choice Partners::choose() const {
   const policy::Partnership plan =
       policy::choose_partners(machines, std::ranges::find(nodes, self) - nodes.begin());
   Choice choice{plan.wanted};
-  for (const size_t node : plan.candidates) choice.candidates.push_back(nodes[node]);
+  const bool is_one_machine = machines.front() == machines.back();
+  const auto machine_of = [&](const net::Peer& node) {
+    return std::pair(node.address.ip, is_one_machine ? node.address.port : 0);
+  };
+  std::set taken{machine_of(self)};
+  const auto add = [&](const net::Peer& node) {
+    if (taken.insert(machine_of(node)).second) choice.candidates.push_back(node);
+  };
+  for (const net::Peer& former : former_keepers) {
+    if (const auto node = std::ranges::find(nodes, former.address, &net::Peer::address); node != nodes.end())
+      add(*node);
+  }
+  for (const size_t node : plan.candidates) add(nodes[node]);
   return choice;
 }
 

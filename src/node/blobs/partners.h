@@ -34,8 +34,9 @@ class Partners {
   // The node may be this one, which may answer from inside the call.
   void call(const net::Peer& node, wire::PartRequest request, OnReply done);
 
-  // For this node's files.
-  [[nodiscard]] Choice choose() const;
+  // For this node's files. A node that comes or goes shifts every group of partners, and large files would
+  // all be copied again, so their former keepers come first.
+  [[nodiscard]] Choice choose(const std::vector<net::Peer>& former_keepers = {}) const;
   // For a file of this node as it leaves: see Note [Heirs].
   [[nodiscard]] Choice choose_heirs(std::string_view file_name) const;
   // This node and then all others, the likeliest first. One that has been started again is another peer.

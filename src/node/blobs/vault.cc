@@ -197,8 +197,14 @@ void Vault::read(const File& file, std::function<Portion(const Twins&, const Has
       [done, folder = options_.folder] { done({.obstacle = folder.string() + " does not answer"}); });
 }
 
-void Vault::read(const File& file, const Hash& hash, const Bookmark& from, const OnRead& done) {
-  read(file, [=](const Twins& paths, const Hash& key) { return read_portion(paths, key, hash, from); }, done);
+void Vault::read(const File& file, const Hash& hash, const Bookmark& from, const OnRead& done,
+                 uint64_t portion_bytes) {
+  read(
+      file,
+      [=](const Twins& paths, const Hash& key) {
+        return read_portion(paths, key, hash, from, portion_bytes);
+      },
+      done);
 }
 
 void Vault::check(const File& file, const Hash& hash, uint32_t turn, OnRead done) {

@@ -79,7 +79,8 @@ class Vault {
   void finish(const std::shared_ptr<Draft>& draft, OnWritten done);
   void give_up(std::shared_ptr<Draft> draft);
 
-  void read(const File& file, const Hash& hash, const Bookmark& from, const OnRead& done);
+  void read(const File& file, const Hash& hash, const Bookmark& from, const OnRead& done,
+            uint64_t portion_bytes = kPortionBytes);
   // Like reading to the end, but it gives no piece, and trusts most of them: see check_portion().
   void check(const File& file, const Hash& hash, uint32_t turn, OnRead done);
 

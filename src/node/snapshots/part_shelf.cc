@@ -48,9 +48,11 @@ bool PartShelf::inherit(const std::vector<RestoredFile>& files) {
     files_[number] = {.name = name,
                       .keeper = self,
                       .source = file.source == self ? std::nullopt : std::optional(file.source),
+                      .keepers = {file.record.keepers().begin(), file.record.keepers().end()},
                       .is_shared = file.record.keepers().empty(),
                       .hash = Hash::from_bytes(file.record.hash()),
                       .bytes = file.bytes};
+    last_keepers_ = files_[number].keepers;
     restored_.push_back(number++);
     restored_suffixes_.insert(name.substr(name.size() - std::min(name.size(), kSuffixDigits)));
   }
@@ -244,6 +246,7 @@ void PartShelf::on_finished(const wire::PartReply& reply) {
     return fail(part.failure);
   }
   part.file.name = file_of(part.epoch).name;
+  part.file.keepers = last_keepers_;
   part.file.hash = Hash::from_bytes(reply.hash());
   part.file.bases.assign(summary_.bases().begin(), summary_.bases().end());
   files_[part.epoch] = part.file;
@@ -269,6 +272,7 @@ void PartShelf::spread() {
       if (part.file.is_shared) build_on_none_up_to(part.epoch);
     }
     wire::PartRequest request = request_about({Hash::from_bytes(spec_.job()), file.name}, file.hash);
+    request.mutable_former_keepers()->Add(file.keepers.begin(), file.keepers.end());
     if (file.source) request.set_source(file.source->bytes());
     request.set_spread(turn);
     if (keepers.insert(file.keeper).second) {
@@ -281,7 +285,10 @@ void PartShelf::spread() {
 }
 
 void PartShelf::on_spread(uint32_t number, store::SnapshotPart* file, const wire::PartReply& reply) {
-  files_.at(number).source.reset();
+  File& kept = files_.at(number);
+  kept.source.reset();
+  kept.keepers.assign(reply.keepers().begin(), reply.keepers().end());
+  if (number == part_->epoch) last_keepers_ = kept.keepers;
   wire::Gathered& own = part_->own.value();
   *file->mutable_keepers() = reply.keepers();
   *file->mutable_marks() = reply.marks();

@@ -55,7 +55,8 @@ class PartShelf {
   struct File {
     std::string name;
     net::Peer keeper;
-    std::optional<net::Peer> source;  // That has it, while the keeper may not.
+    std::optional<net::Peer> source;   // That has it, while the keeper may not.
+    std::vector<std::string> keepers;  // As its record last had them.
     uint64_t mark = 0;
     bool is_shared = false;
     Hash hash;
@@ -121,6 +122,7 @@ class PartShelf {
   std::map<uint32_t, File> files_;  // By number, as in blob::Catalogue.
   std::vector<uint32_t> restored_;  // Their numbers, while a snapshot of an earlier run is kept.
   std::set<std::string> restored_suffixes_;
+  std::vector<std::string> last_keepers_;  // Of the newest file.
   uint32_t last_unfit_ = 0;
   double unchecked_seconds_ = 0;
   uint32_t turn_ = 0;                                     // See check_portion().
