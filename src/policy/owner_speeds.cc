@@ -7,9 +7,6 @@
 namespace lazuli::policy {
 namespace {
 
-// Equal nodes often differ by less, and shards cost something to move.
-constexpr double kLeastLateness = 1.3;
-
 // Half of all the speed is in nodes that have at least this.
 double typical_speed(std::span<const Candidate> candidates) {
   std::vector<double> speeds;
@@ -41,17 +38,21 @@ std::vector<double> lateness(std::span<const Delivery> deliveries, size_t shards
   return times;
 }
 
-bool is_evidence(size_t exchanges, Duration took) {
-  return kMeasuredShares.applies((exchanges >= 3 && took >= 250ms) || (exchanges >= 2 && took >= 2s));
+Evidence evidence_of(size_t exchanges, Duration took) {
+  if (kMeasuredShares.applies((exchanges >= 3 && took >= 4s) || (exchanges >= 2 && took >= 8s)))
+    return Evidence::kLong;
+  return exchanges >= 4 && took >= 250ms ? Evidence::kShort : Evidence::kNone;
 }
 
-double judged_speed(double speed, size_t threads, bool is_maker, std::vector<double> lateness) {
+double judged_speed(double speed, size_t threads, bool is_maker, std::vector<double> lateness,
+                    Evidence evidence) {
+  const double least = evidence == Evidence::kLong ? 1.3 : 2.2;
   constexpr double kLeastSpeed = 1.0 / 64;
-  if (lateness.empty()) return speed;
+  if (lateness.empty() || evidence == Evidence::kNone) return speed;
   std::ranges::sort(lateness);
   const size_t last = lateness.size() - 1;
-  const bool is_late = lateness[last / 4] > kLeastLateness;
-  const bool is_early = lateness[last - last / 4] < 1 / kLeastLateness;
+  const bool is_late = lateness[last / 4] > least;
+  const bool is_early = lateness[last - last / 4] < 1 / least;
   if (!is_late && !is_early) return speed;
   const auto full = static_cast<double>(threads);
   return std::clamp(speed / lateness[is_late ? last / 2 : last - last / 2], kLeastSpeed * full,

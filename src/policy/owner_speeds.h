@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <span>
 #include <vector>
 
@@ -26,11 +27,14 @@ struct Delivery {
 
 // Each one's time for its own share, over a typical owner's. Empty if the exchange says too little.
 std::vector<double> lateness(std::span<const Delivery> deliveries, size_t shards);
-// Whether so many exchanges, which took so long, are enough to judge by.
-bool is_evidence(size_t exchanges, Duration took);
-// From a node's lateness in those. The maker never gets more than its threads, since its own mail needs no
-// link.
-double judged_speed(double speed, size_t threads, bool is_maker, std::vector<double> lateness);
+// Equal nodes often differ for a moment, and shards cost something to move. So it takes long to judge a small
+// difference.
+enum class Evidence : uint8_t { kNone, kShort, kLong };
+Evidence evidence_of(size_t exchanges, Duration took);
+// From a node's lateness in those exchanges. The maker never gets more than its threads, since its own mail
+// needs no link.
+double judged_speed(double speed, size_t threads, bool is_maker, std::vector<double> lateness,
+                    Evidence evidence);
 
 struct Candidate {
   double speed = 0;  // 0 if it cannot own any.

@@ -75,9 +75,13 @@ void Bin::pack(const Loose& loose, Stock& stock) {
     const std::scoped_lock lock(mutex_);
     return discard();
   }
-  if (!Packed::suits(sorted)) return add_run(sorted, stock);
-  Packed::write(Entries(sorted).hashes(), into(packed));
-  add_run(packed, stock);
+  const std::span<const Word> hashes = Entries(sorted).hashes();
+  const size_t runs = hashes.size() / max_block_weight() + 1;
+  for (size_t run = 0; run < runs; ++run) {
+    const size_t from = hashes.size() * run / runs;
+    Packed::write(hashes.subspan(from, hashes.size() * (run + 1) / runs - from), into(packed));
+    add_run(packed, stock);
+  }
 }
 
 void Bin::add_run(Run run, Stock& stock) {
@@ -93,13 +97,17 @@ std::shared_ptr<const Bin::Contents> Bin::open() {
   if (!is_filling()) return contents_;
   Contents contents;
   const auto read = [&](const Sheet& sheet) { return contents.sheets.emplace_back(sheet.read()) != nullptr; };
-  const auto room = [&](size_t words) { return contents.sorted.resize(words), contents.sorted.data(); };
+  const auto room = [&](size_t words) {
+    contents.sorted = std::make_unique_for_overwrite<Word[]>(words);
+    contents.runs.emplace_back(contents.sorted.get(), words);
+    return contents.sorted.get();
+  };
   if (!std::ranges::all_of(sheets_, read) || !std::ranges::all_of(runs_, read) ||
       (loose_.count > 0 && !sort_loose(loose_.sheets, room))) {
     discard();
     return nullptr;
   }
-  if (std::exchange(loose_, {}).count > 0) contents.runs.emplace_back(contents.sorted);
+  loose_ = {};
   for (const auto& run : std::span(contents.sheets).last(runs_.size()))
     contents.runs.push_back(words_of(*run));
   std::vector<std::pair<Word, std::span<const Word>>> ranked;

@@ -3,8 +3,8 @@
 //
 //     filling --open--> opened --all of its zones are finished, or a sheet is damaged--> gone
 //
-// It has either pieces in the order of their ranks, or runs. A set's hashes lie loose until they are a
-// block's worth, and are then packed as a run. A spare comes as runs.
+// It has either pieces in the order of their ranks, or runs. A set's hashes lie loose until they are a few
+// blocks' worth, and are then packed as runs. A spare comes as runs.
 #pragma once
 
 #include <memory>
@@ -21,8 +21,8 @@ class Bin {
  public:
   struct Contents {
     std::vector<std::shared_ptr<const std::string>> sheets;
-    std::vector<Word> sorted;     // A run of those that lay loose.
-    std::vector<Entries> pieces;  // By their ranks.
+    std::unique_ptr<Word[]> sorted;  // A run of those that lay loose.
+    std::vector<Entries> pieces;     // By their ranks.
     Runs runs;
   };
 

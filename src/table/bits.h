@@ -28,6 +28,7 @@ constexpr Word low_mask(int width) { return (Word{1} << width) - 1; }
   const Word mask = low_mask(width);
   Word pending = 0;
   unsigned filled = 0;
+#pragma GCC unroll 4
   for (const Word hash : hashes) {
     pending |= ((hash - base) & mask) << filled;
     std::memcpy(out, &pending, sizeof(pending));

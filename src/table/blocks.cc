@@ -67,6 +67,9 @@ Value unpack_block(heap::Heap& heap, Value block) {
 
 Value unite_overlap(heap::Heap& heap, const Overlap& overlap, Repeats repeats) {
   if (overlap.is_too_heavy()) return refuse(heap, Refusal::kTooHeavy);
+  if (overlap.is_distinct())
+    return make_block(heap, Life::kUnknown,
+                      [&](Allocate room) { write_distinct(overlap.pieces()[0].hashes(), room); });
   return make_block(heap, Life::kUnknown, [&](Allocate room) { unite(overlap.pieces(), repeats, room); });
 }
 

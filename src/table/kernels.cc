@@ -141,6 +141,11 @@ void write_block(std::span<const Item> items, Allocate allocate) {
 
 template <typename Item>
 void finish(std::span<Item> items, Repeats repeats, Allocate allocate) {
+  if constexpr (std::is_same_v<Item, Bare>) {
+    if (repeats == Repeats::kDrop)
+      return write_distinct({reinterpret_cast<const Word*>(items.data()), drop_repeats(items).size()},
+                            allocate);
+  }
   write_block<Item>(repeats == Repeats::kDrop ? drop_repeats(items) : items, allocate);
 }
 
@@ -227,7 +232,7 @@ class Striker {
     return found.first(count);
   }
 
-  void confirm(std::span<const uint32_t> near, const Packed other) {
+  [[gnu::flatten]] void confirm(std::span<const uint32_t> near, const Packed other) {
     constexpr size_t kAhead = 16;
     const Word* const hashes = entries_.hashes().data();
     uint8_t* const are_struck = are_struck_.data();
@@ -250,6 +255,12 @@ Entries deal_hashes(std::span<const Word> hashes, int depth) {
 }
 
 }  // namespace
+
+void write_distinct(std::span<const Word> hashes, Allocate allocate) {
+  Word* const block = allocate(block_words(hashes.size(), Bare::kShape, 0));
+  std::ranges::copy(std::initializer_list<Word>{hashes.size(), Bare::kShape, 0}, block);
+  *std::ranges::copy(hashes, block + kHeadWords).out = 0;
+}
 
 void sort(Draft draft, Repeats repeats, Allocate allocate) {
   with_item(common_shape(draft),
@@ -275,6 +286,15 @@ void subtract(const Entries& entries, size_t count, Subtrahends others, Allocate
   Striker striker(entries);
   for (size_t i = 0; i < count; ++i)
     if (const Subtrahend other = others(i); !other.block.empty()) striker.strike(other);
+  if (entries.shape() == Bare::kShape) {
+    const std::span<Bare> kept = scratch<Bare, Shelf::kItems>(entries.size());
+    size_t size = 0;
+    for (const Word* hash = entries.hashes().data(); const uint8_t is_struck : striker.are_struck()) {
+      kept[size] = {*hash++};
+      size += 1 - is_struck;
+    }
+    return write_block<Bare>(kept.first(size), allocate);
+  }
   with_item(entries.shape(), [&]<typename Item>(Item) {
     const std::span<Item> items = read_items<Item>({&entries, 1});
     size_t kept = 0;

@@ -26,6 +26,8 @@ struct Draft {
 // Entries with one key stay in their order, or else only one of them is kept.
 enum class Repeats : uint8_t { kKeep, kDrop };
 
+// The hashes rise.
+void write_distinct(std::span<const Word> hashes, Allocate allocate);
 void sort(Draft draft, Repeats repeats, Allocate allocate);
 // Sorts the entries of all the pieces together.
 void unite(std::span<const Entries> pieces, Repeats repeats, Allocate allocate);

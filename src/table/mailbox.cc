@@ -8,6 +8,8 @@ namespace lazuli::table {
 namespace {
 
 constexpr size_t kClosedRemembered = 64;
+// A shard with less mail has it sorted only once.
+constexpr size_t kLooseBlocks = 3;
 // For the sheets of one tray that are still being filled.
 constexpr size_t kLimitPerOpenSheets = 4;
 
@@ -24,7 +26,7 @@ void Mailbox::add(const Piece& piece) {
   if (!tray) return;
   const size_t open_bytes = stock_.limit_bytes / kLimitPerOpenSheets / tray->bins.size();
   const size_t run_hashes =
-      std::clamp(open_bytes / sizeof(Word), max_block_weight() / 64 + 1, max_block_weight());
+      std::clamp(open_bytes / sizeof(Word), max_block_weight() / 64 + 1, kLooseBlocks * max_block_weight());
   Entries rest = piece.entries;
   for (size_t bin = 0; bin < tray->bins.size() && !rest.empty(); ++bin) {
     const Entries part = rest.take_up_to(tray->zone_of(bin).stretch().last);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <functional>
-#include <ranges>
+#include <utility>
 #include <vector>
 
 #include "base/error.h"
@@ -47,20 +47,30 @@ void Packed::write(std::span<const Word> hashes, Allocate allocate) {
   std::fill(block + parts.lows + hashes.size() * parts.width / 64, block + parts.end, 0);
   write_low_bits(hashes, first, parts.width, block + parts.lows);
 
-  using Start [[gnu::may_alias]] = uint16_t;
-  auto* const starts = reinterpret_cast<Start*>(block + kFixedWords);
-  Word* const tallies = block + parts.tallies;
-  size_t last = 0;
-  Word ones = 0;
-  for (size_t i = 0; i < hashes.size(); ++i) {
-    const size_t bucket = (hashes[i] - first) >> parts.width;
-    const size_t bit = bucket + i;
-    ones = (ones & -Word{bit / 64 == last}) | Word{1} << bit % 64;
-    tallies[last = bit / 64] = ones;
-    starts[bucket / kBucketsPerStart + 1] = static_cast<uint16_t>(i + 1);
+  // A byte for each tally, so that no step waits for the last.
+  thread_local std::vector<char> bytes;
+  const size_t tally_words = parts.lows - parts.tallies;
+  bytes.assign(tally_words * 64, 0);
+  char* ones = bytes.data();
+  const int width = parts.width;
+#pragma GCC unroll 4
+  for (const Word hash : hashes) (ones++)[(hash - first) >> width] = -1;
+
+  auto* start = reinterpret_cast<char*>(block + kFixedWords);
+  size_t zeros = 0;
+  for (size_t word = 0, next = kBucketsPerStart; word < tally_words; ++word) {
+    const auto half = [&](size_t at) {
+      return static_cast<uint32_t>(
+          _mm256_movemask_epi8(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(&bytes[word * 64 + at]))));
+    };
+    const Word tallies = block[parts.tallies + word] = half(0) | Word{half(32)} << 32;
+    const size_t before = std::exchange(zeros, zeros + std::popcount(~tallies));
+    for (; next <= zeros && next < parts.buckets; next += kBucketsPerStart) {
+      const size_t bit = word * 64 + _tzcnt_u64(_pdep_u64(Word{1} << (next - before - 1), ~tallies)) + 1;
+      const auto index = static_cast<uint16_t>(bit - next);
+      std::memcpy(start += sizeof(index), &index, sizeof(index));
+    }
   }
-  for (size_t i = 1; i <= (parts.buckets - 1) / kBucketsPerStart; ++i)
-    starts[i] = std::max<uint16_t>(starts[i], starts[i - 1]);
 }
 
 void Packed::check(std::span<const Word> block) {

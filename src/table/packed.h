@@ -67,7 +67,7 @@ class Packed {
     const unsigned matches = static_cast<unsigned>(low_at(first) == low) |
                              static_cast<unsigned>(low_at(first + 1) == low) << 1 |
                              static_cast<unsigned>(low_at(first + 2) == low) << 2;
-    if (here > 3) [[unlikely]] {
+    if ((matches == 0 ? here : 0) > 3) [[unlikely]] {
       for (size_t i = first + 3; i < first + here; ++i)
         if (low_at(i) == low) return true;
     }

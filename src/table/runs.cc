@@ -72,6 +72,7 @@ Overlap::Overlap(std::span<const Run> runs, Zone zone) {
     }
     if (piece.empty()) continue;
     pieces_.push_back(piece);
+    is_distinct_ = piece.shape() == shape_of(0, 0) && run[kRepeatsWord] == 0;
     extent = {std::min(extent.first, piece.hashes().front()), std::max(extent.last, piece.hashes().back())};
   }
   if ((is_too_heavy_ = may_divide && extent.first != extent.last)) pieces_.clear();

@@ -27,12 +27,15 @@ class Overlap {
 
   // Then the zone must be divided, and there are no pieces.
   [[nodiscard]] bool is_too_heavy() const { return is_too_heavy_; }
+  // Whether it is one piece of different hashes without tails.
+  [[nodiscard]] bool is_distinct() const { return pieces_.size() == 1 && is_distinct_; }
   // None is empty.
   [[nodiscard]] std::span<const Entries> pieces() const { return pieces_; }
 
  private:
   absl::InlinedVector<Entries, 16> pieces_;
   bool is_too_heavy_ = false;
+  bool is_distinct_ = false;
 };
 
 }  // namespace lazuli::table

@@ -123,10 +123,14 @@ uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
 
 void Service::close(uint64_t exchange) {
   constexpr size_t kLeastGarbageBytes = size_t{2} << 20;
-  constexpr int kTimePerCollecting = 25;
   mailbox_.close(exchange);
+  const size_t live_bytes = heap_.statistics().live_bytes;
+  if (heap_.old_bytes() > live_bytes + live_bytes / 8 + kLeastGarbageBytes) collect_unless_dear();
+}
+
+void Service::collect_unless_dear() {
+  constexpr int kTimePerCollecting = 25;
   const heap::Statistics& heap = heap_.statistics();
-  if (heap_.old_bytes() <= heap.live_bytes + heap.live_bytes / 8 + kLeastGarbageBytes) return;
   const std::scoped_lock lock(lock_);
   // One that was slow may only have touched new pages.
   if (kTimePerCollecting * std::min(heap.last_major_time, earlier_major_time_) >
@@ -152,9 +156,12 @@ Service::Level Service::last_level() {
 Value Service::place(Value thunks, uint64_t exchange, Role role) {
   constexpr size_t kMostGuessedBytes = size_t{64} << 20;
   constexpr size_t kLimitPerGuessed = 32;
-  if (role == Role::kGuess &&
-      mailbox_.last_exchange_bytes() > std::min(kMostGuessedBytes, heap_.limit_bytes() / kLimitPerGuessed))
-    return kNotYet;
+  const bool is_long =
+      mailbox_.last_exchange_bytes() > std::min(kMostGuessedBytes, heap_.limit_bytes() / kLimitPerGuessed);
+  if (role == Role::kGuess && is_long) return kNotYet;
+  // The maker lets go of its input only after a round, and the owners can free that only once it has
+  // collected.
+  if (role == Role::kTargets && is_long) collect_unless_dear();
   return courier_ == nullptr ? Value{} : courier_->place(thunks, exchange, role);
 }
 

@@ -50,6 +50,7 @@ class Service {
   [[nodiscard]] uint64_t misses() const { return misses_; }
 
  private:
+  void collect_unless_dear();
   Value place(Value thunks, uint64_t exchange, Role role);
   Fate fate(std::span<const Word> label);
   Value post(Value entries, Value label);

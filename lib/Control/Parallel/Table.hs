@@ -64,7 +64,7 @@ build zone layout write expected items = settle KeepAll zone (pour write add add
 
 entries :: (Block -> Int -> a) -> [Span] -> [a]
 {-# INLINE entries #-}
-entries entry part = [entry block i | Span block from to <- part, i <- [from .. to - 1]]
+entries entry part = [entry block i | Span stored from to <- part, let !block = unpacked stored, i <- [from .. to - 1]]
 
 apply :: (Key k, Key v) => (k -> v -> a) -> Block -> Int -> a
 {-# INLINE apply #-}
@@ -195,7 +195,9 @@ elems (Table _ trie _) = entries valueAt (spans rootZone trie)
 
 reduce :: (Key k, Key v) => (a -> a -> a) -> a -> (k -> v -> a) -> Table k v -> a
 {-# INLINE reduce #-}
-reduce combine zero f table = total combine zero (\(Span block from to) -> halve combine (apply f block) from to) table
+reduce combine zero f table = total combine zero ofSpan table
+  where
+    ofSpan (Span stored from to) = let !block = unpacked stored in halve combine (apply f block) from to
 
 total :: (a -> a -> a) -> a -> (Span -> a) -> Table k v -> a
 {-# NOINLINE total #-}

@@ -26,13 +26,13 @@ foreign import prim "BlockSieve" blockSieve :: Bytes -> Bytes
 foreign import prim "BlockPack" blockPack :: Bytes -> Int -> Bytes
 foreign import prim "BlockLimit" blockLimit :: Int -> Int
 
--- | It may be packed, unless it is in a 'Span' or comes from 'unpacked'. Only the kernels can read a packed one's entries.
+-- | It may be packed, unless it comes from 'unpacked'. Only the kernels can read a packed one's entries.
 type Block = Bytes
 
 -- | See src/table/sieve.h.
 type Sieve = Bytes
 
--- | The entries of a block from one index up to another.
+-- | The entries of a block from one index up to another. Its reader unpacks it, so that only one is unpacked at a time.
 data Span = Span !Block !Int !Int
 
 entriesIn :: [Span] -> Int
@@ -148,9 +148,12 @@ search !block !hash = go 0 (countOf block)
         middle = shiftRight (low + high) 1
 
 spanIn :: Zone -> Block -> Span
-spanIn zone stored = Span block (search block (firstOf zone)) (if end == 0 then countOf block else search block end)
+spanIn zone block
+  | isPacked block && isInside (index64 block 3) && isInside (index64 block 4) = Span block 0 (countOf block)
+  | otherwise = Span block (search plain (firstOf zone)) (if end == 0 then countOf block else search plain end)
   where
-    !block = unpacked stored
+    plain = unpacked block
+    isInside hash = not (ltUnsigned hash (firstOf zone)) && (end == 0 || ltUnsigned hash end)
     firstOf z = shiftLeft (2 * z) (63 - depthOf zone)
     end = firstOf (zone + 1)
 

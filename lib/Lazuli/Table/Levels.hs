@@ -43,7 +43,8 @@ levelsWith pastOf next starts = search layout expand pastOf first
     first = settle KeepOne rootZone (pour write add add emptyPile 0 starts)
     expand part flush outlet =
       pour write (flush False) (flush True) outlet (6 * entriesIn part)
-        [t | Span block from to <- part, i <- [from .. to - 1], let !s = keyAt block i, t <- next s, differs s t]
+        [ t | Span stored from to <- part, let !block = unpacked stored
+            , i <- [from .. to - 1], let !s = keyAt block i, t <- next s, differs s t ]
     differs :: s -> s -> Bool
     differs s t = case form s of
       OneWord -> toWord s /= toWord t

@@ -39,8 +39,9 @@ sampleOf :: (Block -> Int -> o) -> Int -> [Span] -> [Mark o]
 sampleOf rankAt gap part = spansFrom (gap `quot` 2) [] part
   where
     spansFrom !_ marks [] = marks
-    spansFrom skip marks (Span block from to : rest) = go skip marks from
+    spansFrom skip marks (Span stored from to : rest) = go skip marks from
       where
+        !block = unpacked stored
         go !left !found !i
           | i == to = spansFrom left found rest
           | left > 0 = rankAt block i `pseq` go (left - 1) found (i + 1)

@@ -158,7 +158,9 @@ overZones ticket depth task = endRound (beginRound ticket depth task)
 overSpans :: Ticket -> Int -> Table k v -> a -> (Zone -> [Span] -> a) -> [a]
 {-# NOINLINE overSpans #-}
 overSpans _ 0 (Table _ trie _) _ work =
-  inOrder (sparked [work rootZone part | !part <- parts (count trie) (spans rootZone trie)])
+  inOrder (sparked [work rootZone part | !part <- parts (count trie) (map plain (spans rootZone trie))])
+  where
+    plain (Span block from to) = Span (unpacked block) from to
 overSpans ticket depth table !nothing work = keeping table $ overZones ticket depth $ \zone -> case viewOf zone table of
   View _ Empty -> Box nothing
   view -> Box (work zone $! spans zone (open zone view))

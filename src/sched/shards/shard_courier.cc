@@ -231,6 +231,7 @@ void ShardCourier::on_peer_lost(const net::Peer& peer, Time now) {
   owners_.on_peer_lost(peer, now);
   letters_.on_peer_lost(peer);
   spares_.on_peer_lost(peer);
+  known_plans_.on_peer_lost(peer);
   for (const auto& [number, exchange] : exchanges_)
     if (exchange->plan->index_of(peer) < exchange->plan->nodes().size()) exchange->lost.insert(peer);
   // What that node had yet to send will not come.
@@ -345,13 +346,13 @@ std::vector<net::Peer> ShardCourier::owners_of(const Round& round, const ShardPl
   return owners;
 }
 
-ByteWriter ShardCourier::begin_assign(table::Role role, const Rank& rank, uint64_t exchange,
-                                      const ShardPlan* plan) {
+ByteWriter ShardCourier::begin_assign(const net::Peer& to, table::Role role, const Rank& rank,
+                                      uint64_t exchange, const std::shared_ptr<const ShardPlan>& plan) {
   ByteWriter head = begin_message(ShardMessage::kAssign);
   head.byte(static_cast<uint8_t>(role));
   write_rank(head, rank);
   head.word(plan != nullptr ? exchange : 0);
-  if (plan != nullptr) plan->write(head);
+  if (plan != nullptr) known_plans_.write(plan, to, head);
   return head;
 }
 
@@ -363,7 +364,6 @@ void ShardCourier::begin(const Round& round, Time now) {
     return machine_.resolve(round.wait.get(), table::kNotYet);
   const std::shared_ptr<const ShardPlan> plan = new_plan(round, earlier.get());
   const std::vector<net::Peer> owners = owners_of(round, (plan || !earlier ? plan : earlier->plan).get());
-  const ByteWriter head = begin_assign(round.role, round.rank, round.exchange, plan.get());
   if (round.role == table::Role::kAgain) {
     spdlog::debug("exchange {:x}: its sources post again, after {} losses", round.exchange,
                   earlier ? earlier->lost.size() : 0);
@@ -379,7 +379,7 @@ void ShardCourier::begin(const Round& round, Time now) {
   for (auto& [owner, thunks] : shares) {
     drop_taken(thunks);
     if (owner == self_ || (thunks.empty() && !plan)) continue;
-    ByteWriter out = head;
+    ByteWriter out = begin_assign(owner, round.role, round.rank, round.exchange, plan);
     if (!thunks.empty()) out.raw(spares_.lend(round.exchange, thunks, owner));
     counters_.shards_lent += thunks.size();
     links_.send_about_shards(owner, out.take(), net::Priority::kUrgent);
@@ -401,7 +401,7 @@ void ShardCourier::on_assign(const net::Peer& from, ByteReader& in, Time now) {
   const auto role = static_cast<table::Role>(in.byte());
   const Rank rank = read_rank(in);
   const uint64_t exchange = in.word();
-  const auto plan = exchange == 0 ? nullptr : std::make_shared<const ShardPlan>(in);
+  const auto plan = exchange == 0 ? nullptr : known_plans_.read(from, in);
   const std::vector<Value> thunks = in.done() ? std::vector<Value>() : heap_.borrow(from, in.rest());
   start(thunks, role, rank, exchange, plan, now);
 }

@@ -24,6 +24,7 @@
 
 #include "graph/global_heap.h"
 #include "sched/scheduler.h"
+#include "sched/shards/known_plans.h"
 #include "sched/shards/letters.h"
 #include "sched/shards/shard_owners.h"
 #include "sched/shards/shard_plan.h"
@@ -130,8 +131,8 @@ class ShardCourier : private table::Courier {
              std::shared_ptr<const ShardPlan> plan, Time now);
   std::shared_ptr<const ShardPlan> new_plan(const Round& round, const OpenExchange* earlier);
   std::vector<net::Peer> owners_of(const Round& round, const ShardPlan* plan);
-  static ByteWriter begin_assign(table::Role role, const Rank& rank, uint64_t exchange,
-                                 const ShardPlan* plan);
+  ByteWriter begin_assign(const net::Peer& to, table::Role role, const Rank& rank, uint64_t exchange,
+                          const std::shared_ptr<const ShardPlan>& plan);
   void begin(const Round& round, Time now);
   table::Fate fate_of_target(const table::Claim& claim, const OpenExchange* exchange);
   table::Fate fate_of_mender(uint64_t number, const OpenExchange* exchange);
@@ -167,6 +168,7 @@ class ShardCourier : private table::Courier {
 
   // The loop's.
   ShardOwners owners_{self_, links_, machine_.evaluators(), machine_.heap().limit_bytes()};
+  KnownPlans known_plans_;
   bool wants_roster_ = false;
   ShardTasks tasks_{machine_, scheduler_.tasks(), heap_, links_, self_};
   Time next_step_ = kNever;

@@ -3,7 +3,7 @@
 //
 //   RollCall            nothing
 //   Present             the node's threads, and the job's limit of memory there
-//   Assign              role, exchange or 0, its plan unless that is 0, and a loan if bytes are left
+//   Assign              role, exchange or 0, its plan as in KnownPlans unless that is 0, and perhaps a loan
 //   Letter              a table::Letter
 //   Taken               how many more bytes of letters have come
 //   Close               exchange

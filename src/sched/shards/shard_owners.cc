@@ -109,7 +109,7 @@ void ShardOwners::learn(const ShardPlan& plan, size_t shards, std::vector<policy
   if (const std::vector<double> lateness = policy::lateness(deliveries, shards); !lateness.empty()) {
     for (size_t i = 0; i < lateness.size(); ++i) nodes_[plan.nodes()[i]].lateness.push_back(lateness[i]);
     unjudged_time_ += std::ranges::max(deliveries, {}, &policy::Delivery::took).took;
-    if (policy::is_evidence(++unjudged_exchanges_, unjudged_time_)) judge();
+    judge(policy::evidence_of(++unjudged_exchanges_, unjudged_time_));
   }
   for (size_t place = 0; place < shares_.size(); ++place) {
     if (!is_able(roster_->at(place))) continue;
@@ -124,15 +124,19 @@ void ShardOwners::learn(const ShardPlan& plan, size_t shards, std::vector<policy
   }
 }
 
-void ShardOwners::judge() {
-  unjudged_exchanges_ = 0;
-  unjudged_time_ = {};
+void ShardOwners::judge(policy::Evidence evidence) {
+  bool has_changed = false;
   for (auto& [peer, node] : nodes_) {
     const double speed =
-        policy::judged_speed(node.speed, node.threads, peer == self_, std::exchange(node.lateness, {}));
-    if (std::exchange(node.speed, speed) != speed)
-      spdlog::debug("for tables, {} has the speed of {:.2f} threads", peer.address.str(), speed);
+        policy::judged_speed(node.speed, node.threads, peer == self_, node.lateness, evidence);
+    if (std::exchange(node.speed, speed) == speed) continue;
+    spdlog::debug("for tables, {} has the speed of {:.2f} threads", peer.address.str(), speed);
+    has_changed = true;
   }
+  if (!has_changed && evidence != policy::Evidence::kLong) return;
+  unjudged_exchanges_ = 0;
+  unjudged_time_ = {};
+  for (auto& [peer, node] : nodes_) node.lateness.clear();
 }
 
 }  // namespace lazuli::sched

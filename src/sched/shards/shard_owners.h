@@ -57,7 +57,7 @@ class ShardOwners {
     int trials = 0;
   };
 
-  void judge();
+  void judge(policy::Evidence evidence);
 
   net::Peer self_;
   ShardLinks& links_;

@@ -24,6 +24,8 @@ class ShardPlan {
     std::optional<net::Peer> partner;
     // Otherwise it has its mail already, but for that of the sources in stretches that are new.
     bool is_new = true;
+
+    bool operator==(const Share&) const = default;
   };
 
   // From the owner of each shard. Their number is a power of two.
@@ -35,6 +37,8 @@ class ShardPlan {
   // Throws Error.
   explicit ShardPlan(ByteReader& in);
   void write(ByteWriter& out) const;
+
+  bool operator==(const ShardPlan&) const = default;
 
   [[nodiscard]] const net::Peer& maker() const { return maker_; }
   // How many plans the exchange had before.

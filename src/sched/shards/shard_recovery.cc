@@ -112,8 +112,9 @@ void ShardCourier::send_on(const Stray& stray) {
   const bool is_shard = stray.asker != Asker::kMender;
   if (const std::optional<std::string> tip = is_shard ? spares_.tip_for(number, zone, owners_) : std::nullopt)
     links_.send_about_shards(to, *tip, net::Priority::kUrgent);
-  ByteWriter out = begin_assign(stray.asker == Asker::kSource ? table::Role::kSources : table::Role::kTargets,
-                                stray.rank, number, exchange && is_shard ? exchange->plan.get() : nullptr);
+  ByteWriter out =
+      begin_assign(to, stray.asker == Asker::kSource ? table::Role::kSources : table::Role::kTargets,
+                   stray.rank, number, exchange && is_shard ? exchange->plan : nullptr);
   out.raw(spares_.lend(number, {&thunk, 1}, to));
   links_.send_about_shards(to, out.take(), net::Priority::kUrgent);
   counters_.shards_sent_on += is_shard ? 1 : 0;
