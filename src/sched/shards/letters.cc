@@ -21,9 +21,11 @@ constexpr size_t kEnvelopeBytes = 32;
 
 constexpr size_t kWindowBytes = size_t{2} << 20;
 constexpr size_t kBytesPerAnswer = kWindowBytes / 4;
-constexpr size_t kMostBacklogBytes = size_t{32} << 20;
+// Every block has a piece for every node, so while one link is slow, the others work only if its letters can
+// wait.
+constexpr size_t kMostBacklogBytes = size_t{1} << 30;
 constexpr size_t kLimitPerBacklog = 16;
-// A node that takes nothing for so long loses its queue, and holds up no source.
+// A node that takes nothing for so long loses its queue, if that holds up the sources.
 constexpr Duration kLongestStall = 5s;
 
 constexpr size_t kZeroBytes = sizeof(table::Word) - kShardMessageMark.size() - 1;
@@ -104,6 +106,7 @@ Time Letters::send(Time now) {
       }
       if (link.queue.empty()) continue;
       link.stalled_since = std::min(link.stalled_since, now);
+      if (!is_backed_up()) continue;
       if (now >= link.stalled_since + kLongestStall) {
         drop_queue(link);
       } else {

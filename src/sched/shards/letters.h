@@ -33,6 +33,7 @@ class Letters {
   void flush();
   // Whether sources should wait.
   [[nodiscard]] bool is_backed_up() const;
+  [[nodiscard]] size_t queued_bytes() const { return queued_bytes_; }
   [[nodiscard]] bool has_news() const { return has_news_; }
 
   // The loop's.

@@ -19,6 +19,10 @@ constexpr Duration kLeastPatience = 1s;
 // A spare comes in one letter, and without it all the rounds before may have to be repeated.
 constexpr Duration kPatienceForSpare = 10s;
 
+// These two allow for a slow link.
+constexpr Duration kTimePerQueuedByte = 100ns;
+constexpr Duration kTimePerBlock = 4ms;
+
 constexpr Duration kWorkMemory = 100ms;
 
 // A spark whose kind has not been timed may be long.
@@ -141,10 +145,12 @@ Value ShardCourier::after_posting(const std::optional<ShardSpares::Posted>& spar
     links_.wake_loop();
     if (heap::this_evaluator() == 0) machine_.request_yield();
   }
-  return spare || letters_.is_backed_up() ? wait_for(std::nullopt, kLeastPatience, spare) : Value{};
+  if (!spare && !letters_.is_backed_up()) return {};
+  return wait_for(std::nullopt,
+                  kLeastPatience + kTimePerQueuedByte * static_cast<int64_t>(letters_.queued_bytes()), spare);
 }
 
-// To give up costs about what the sources have taken, since all of them then run again.
+// To give up costs about what the sources and their letters take, since all of them then run again.
 Value ShardCourier::await(const table::Claim& claim) {
   if (claim.blocks == 0) return wait_for(claim, {});
   table::Mailbox& mailbox = machine_.tables().mailbox();
@@ -153,13 +159,15 @@ Value ShardCourier::await(const table::Claim& claim) {
   if (!arrived || *arrived >= claim.blocks) return {};
   const std::shared_ptr<const OpenExchange> exchange = find(claim.exchange);
   if (!exchange || exchange->plan->share_of(claim.zone).owner != self_) return {};
-  const Duration took = exchange->lost.empty() ? clock_.read({}) - exchange->opened_at : Duration{};
+  if (!exchange->lost.empty()) return wait_for(claim, kLeastPatience);
+  const auto blocks_each = static_cast<int64_t>(claim.blocks / exchange->plan->nodes().size());
+  const Duration took = std::max(clock_.read({}) - exchange->opened_at, kTimePerBlock * blocks_each);
   return wait_for(claim, std::max(kLeastPatience, took / 2));
 }
 
 bool ShardCourier::wants_spare(uint64_t exchange, table::Zone zone) {
   const std::shared_ptr<const ShardPlan> plan = find_plan(exchange);
-  return policy::kSpares && plan && plan->share_of(zone).partner;
+  return policy::kSpares && plan && plan->partner_of(zone);
 }
 
 // The target's answer lets the round before go. If it overtook the spare, one death could lose both.

@@ -19,9 +19,9 @@ class ShardPlan {
   struct Share {
     table::Stretch stretch;
     net::Peer owner;
-    // Who keeps its spares: on another machine if there is one. The maker's own need none, since they die
-    // with it.
-    std::optional<net::Peer> partner;
+    // The place in the ring that its partners are counted from. The maker's own shards need none, since they
+    // die with it.
+    std::optional<size_t> seat;
     // Otherwise it has its mail already, but for that of the sources in stretches that are new.
     bool is_new = true;
 
@@ -51,16 +51,18 @@ class ShardPlan {
   [[nodiscard]] size_t index_of(const net::Peer& node) const;
   // The one that has the first hash.
   [[nodiscard]] const Share& share_of(table::Zone zone) const;
+  // Who keeps its spare: on another machine if there is one.
+  [[nodiscard]] std::optional<net::Peer> partner_of(table::Zone zone) const;
 
  private:
-  void add_shares(table::Stretch stretch, std::span<const net::Peer> owners,
-                  std::optional<net::Peer> partner);
-  void find_partners();
+  void add_shares(table::Stretch stretch, std::span<const net::Peer> owners, std::optional<size_t> seat);
+  void list_nodes();
 
   net::Peer maker_;
   uint64_t edition_ = 0;
   std::vector<Share> shares_;
   std::vector<net::Peer> nodes_;
+  std::vector<net::Peer> ring_;  // The nodes of the first edition. One that is lost is Peer{}.
 };
 
 }  // namespace lazuli::sched

@@ -20,7 +20,7 @@ ShardSpares::~ShardSpares() { machine_.heap().remove_roots(this); }
 
 std::optional<ShardSpares::Posted> ShardSpares::keep(const ShardPlan& plan, uint64_t exchange,
                                                      table::Zone zone, std::span<const table::Run> runs) {
-  const std::optional<net::Peer> partner = plan.share_of(zone).partner;
+  const std::optional<net::Peer> partner = plan.partner_of(zone);
   if (!partner) return std::nullopt;
   constexpr std::array<table::Word, table::block_words(0, 0, 0)> kNoEntries{};
   const table::Run none(kNoEntries);
@@ -66,10 +66,9 @@ bool ShardSpares::recall(uint64_t exchange, table::Zone zone, uint64_t reply) {
   const std::scoped_lock lock(mutex_);
   const auto lease = leases_.find(exchange);
   const auto tip = tips_.extract({exchange, zone.number});
-  const std::optional<net::Peer> partner = tip ? tip.mapped()
-                                           : lease == leases_.end()
-                                               ? std::nullopt
-                                               : lease->second.plan->share_of(zone).partner;
+  const std::optional<net::Peer> partner = tip                      ? tip.mapped()
+                                           : lease == leases_.end() ? std::nullopt
+                                                                    : lease->second.plan->partner_of(zone);
   if (!partner) return false;
   recalls_.push_back({*partner, exchange, zone, reply, !tip.empty()});
   has_news_ = true;
@@ -90,7 +89,7 @@ std::optional<std::string> ShardSpares::tip_for(uint64_t exchange, table::Zone z
                                                 const ShardOwners& owners) {
   const auto lease = leases_.find(exchange);
   if (lease == leases_.end()) return std::nullopt;
-  const std::optional<net::Peer>& partner = lease->second.plan->share_of(zone).partner;
+  const std::optional<net::Peer> partner = lease->second.plan->partner_of(zone);
   if (!partner) return std::nullopt;
   ByteWriter out = begin_message(ShardMessage::kTip);
   for (const uint64_t word : {exchange, zone.number}) out.word(word);
