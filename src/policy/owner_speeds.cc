@@ -46,7 +46,8 @@ Evidence evidence_of(size_t exchanges, Duration took) {
 
 double judged_speed(double speed, size_t threads, bool is_maker, std::vector<double> lateness,
                     Evidence evidence) {
-  const double least = evidence == Evidence::kLong ? 1.3 : 2.2;
+  constexpr double kGreat = 2.2;
+  const double least = evidence == Evidence::kLong ? 1.3 : kGreat;
   constexpr double kLeastSpeed = 1.0 / 64;
   if (lateness.empty() || evidence == Evidence::kNone) return speed;
   std::ranges::sort(lateness);
@@ -55,8 +56,9 @@ double judged_speed(double speed, size_t threads, bool is_maker, std::vector<dou
   const bool is_early = lateness[last - last / 4] < 1 / least;
   if (!is_late && !is_early) return speed;
   const auto full = static_cast<double>(threads);
-  return std::clamp(speed / lateness[is_late ? last / 2 : last - last / 2], kLeastSpeed * full,
-                    is_maker ? full : 2 * full);
+  // One node with too much holds up all, where one with too little costs little.
+  const double most = !is_maker && lateness[last - last / 4] < 1 / kGreat ? 2 * full : std::max(full, speed);
+  return std::clamp(speed / lateness[is_late ? last / 2 : last - last / 2], kLeastSpeed * full, most);
 }
 
 // In proportion to their speeds, except that a node takes no more than fits.
