@@ -1,10 +1,16 @@
 #include "graph/codec/packets/measure.h"
 
+#include <algorithm>
+#include <utility>
+
+#include "graph/codec/regions/reference.h"
+
 namespace lazuli::graph {
 
 namespace {
 
 constexpr size_t kMentionBytes = 16;
+constexpr size_t kObjectsPerHead = 256;
 
 }  // namespace
 
@@ -12,6 +18,7 @@ bool Measure::fits(std::span<const Value> roots, PeerId reader, Scope scope, siz
                    size_t most_objects) {
   size_t bytes = 0;
   size_t objects = 0;
+  bool has_whole_region = false;
   const auto count = [&](Value object) {
     bytes += least_bytes(object) + object.header().pointer_count();
     ++objects;
@@ -23,6 +30,7 @@ bool Measure::fits(std::span<const Value> roots, PeerId reader, Scope scope, siz
     if (object.is_evaluated() && Origins::may_have(object.header())) {
       const Origin origin = origins_.find(object);
       bytes += origin ? kMentionBytes : 0;
+      has_whole_region = has_whole_region || (origin && origin.piece == piece::kRoot);
       if (origin && !origin.region->is_declined) return true;
     }
     const Entry entry = directory_.find(object);
@@ -41,6 +49,9 @@ bool Measure::fits(std::span<const Value> roots, PeerId reader, Scope scope, siz
     const Value value = follow_selectors(walk_.top().slot());
     const bool is_variable = !walk_.top().object.is_evaluated();
     walk_.advance();
+    has_whole_region =
+        has_whole_region || (Reference::is(value) && Reference::of(value).piece == piece::kRoot);
+    if (std::exchange(has_whole_region, false)) objects -= std::min(objects, kObjectsPerHead);
     const bool is_sent =
         value.is_evaluated() ? !value.is_immediate() : is_variable && value.header().is_thunk();
     if (is_sent && !is_left_out(value)) count(value);

@@ -18,7 +18,8 @@ class Measure {
   Measure(Tables& tables, Origins& origins) : tables_(tables), origins_(origins) {}
 
   // Counts what the roots reach that `reader` lacks, through data and through the free variables of thunks
-  // that could be lent with them. Sharing among the objects only makes it answer no too soon.
+  // that could be lent with them. Sharing among the objects only makes it answer no too soon. The heads of
+  // results do not count among the objects, since a reader buys best what a packet has mentioned.
   bool fits(std::span<const Value> roots, PeerId reader, Scope scope, size_t limit_bytes,
             size_t most_objects = SIZE_MAX);
 

@@ -159,6 +159,7 @@ Heads::Verdict Heads::cut(Value value, Place place, size_t least_words) {
                               : Origin{};
     if (!origin) return Verdict::Lazy;
     origin.region->is_headless = is_whole;
+    origin.region->is_input = use_ == Use::Input;
     if (use_ == Use::Result) regions_.note_result(*origin.region);
   }
   for (size_t i = 0; is_head && i < header.pointers(); ++i) {

@@ -174,6 +174,7 @@ class Region {
   std::mutex decoding_root;       // If that is long. Its holder passes no safe point.
   bool may_have_columns = false;  // Known at its home from the start.
   bool is_headless = false;       // Likewise: a packet does not copy its top. See Note [Heads].
+  bool is_input = false;          // Likewise: it was declared for a loan.
   bool has_doomed_hold = false;   // See Note [Doomed garbage].
 
   // These four are for its home. See Note [Outboxes].

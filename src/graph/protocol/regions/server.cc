@@ -13,6 +13,8 @@ constexpr size_t kLeastPartBytes = 64;
 constexpr size_t kSpareBytes = 128;
 // A smaller region goes whole, whatever its columns.
 constexpr size_t kPiecesPerWhole = 32;
+// A spark mostly reads all of its input.
+constexpr size_t kInputsPerWhole = 4;
 // How many readers a node serves: of any region, and of one that takes its link longer than kLongSending.
 constexpr size_t kFanOut = 7;
 constexpr size_t kLargeFanOut = 2;
@@ -24,7 +26,8 @@ std::string_view view_of(const char8_t* piece) {
 
 std::vector<PieceRange> ranges_for(const Region& region, const Opening& opening, size_t piece_bytes) {
   const Manifest& manifest = region.manifest();
-  if (manifest.bytes <= kPiecesPerWhole * piece_bytes) return {{0, manifest.pieces}};
+  if (manifest.bytes <= kPiecesPerWhole * piece_bytes * (region.is_input ? kInputsPerWhole : 1))
+    return {{0, manifest.pieces}};
   if (region.index_of(opening.piece) >= manifest.pieces) return {};
   std::vector ranges{region.below(opening.piece, opening.span, opening.budget_bytes, opening.takes_columns)};
   if (opening.takes_columns && opening.piece == piece::kRoot) return ranges;
