@@ -3,7 +3,7 @@
 
 examples:
   bench/hints.py searches                                  every hint, on eight nodes of four threads
-  bench/hints.py searches:kalah,topspin --hints dealing,stalls --runs 3
+  bench/hints.py searches:kalah,topspin --hints shares,stalls --runs 3
 
 A row has the times with its hint off, over those with every hint on: their geometric mean, and the two largest. So a
 hint that earns its place has a figure over 1. The row "(none)" is a second timing with every hint on, which shows the

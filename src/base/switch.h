@@ -1,7 +1,7 @@
 // Turns one mechanism on or off, so that it can be measured and tested by itself. No switch may change a
 // job's result.
 //
-//     inline Switch kAudit{"audit", false};       LAZULI_SWITCHES=+audit,-dealing lazuli run ...
+//     inline Switch kAudit{"audit", false};       LAZULI_SWITCHES=+audit,-shares lazuli run ...
 //     if (kAudit) ...
 //
 // Note [Hints]
@@ -9,9 +9,9 @@
 // has three settings. `-name` turns it off. `+name` forces it on: it is used wherever that is safe, whatever
 // it costs, so that small programs reach it. Left alone, it follows its reasons.
 //
-//     inline Hint kDealing{"dealing"};
-//     if (kDealing.applies(list.work > kLeastWork)) deal(list);     or, if it has no threshold, `if
-//     (kDealing)`
+//     inline Hint kShares{"shares"};
+//     if (kShares.applies(list.work > kLeastWork)) share_out(list);
+//     if (kShares) ...                                                   if it has no threshold
 //
 // The nodes of a run need not agree. The simulator tries every hint of Hint::all() both ways.
 //

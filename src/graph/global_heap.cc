@@ -283,6 +283,10 @@ bool GlobalHeap::would_wait(Value thunk, Value sibling) {
   return parts_->placement.would_wait(thunk, sibling);
 }
 
+bool GlobalHeap::suits_share(Value thunk, Value sibling) {
+  return parts_->regions.heard() + parts_->regions.declared() > 0 && !parts_->hands.has_hand(thunk, sibling);
+}
+
 Hands& GlobalHeap::hands() { return parts_->hands; }
 
 bool GlobalHeap::is_input(Value remote, Header spark) {

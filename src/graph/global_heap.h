@@ -45,6 +45,8 @@ class GlobalHeap {
   // input.
   std::optional<net::Peer> place_for(Value thunk, Value sibling = {}, const net::Peer* sender = nullptr);
   bool would_wait(Value thunk, Value sibling);
+  // Whether large values move in this job, and the spark has no hand. See Note [Shares].
+  bool suits_share(Value thunk, Value sibling);
   Hands& hands();
 
   // Thunks with this header are sparked here, so they are left to the scheduler.

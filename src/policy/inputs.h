@@ -3,6 +3,7 @@
 
 #include <cstddef>
 
+#include "base/switch.h"
 #include "base/time.h"
 
 namespace lazuli::policy {
@@ -15,7 +16,8 @@ inline constexpr size_t kMostInputObjects = 4096;
 inline constexpr size_t kMaxThunks = 8;
 inline constexpr size_t kMaxVariables = 64;
 
-// For `dealing`. See Note [Hands].
+// See Note [Hands].
+inline Hint kHands{"hands"};
 inline constexpr int kMostBegunCells = 4;
 inline constexpr Duration kLeastDealTime = 4ms;
 inline constexpr Duration kMostDealTime = 250ms;

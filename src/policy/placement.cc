@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <ranges>
 
 #include "policy/whim.h"
 
@@ -20,17 +19,12 @@ constexpr int64_t kMostWorth = 8;
 // If no node has one part in so many of an input, the spark fetches nearly as much wherever it runs.
 constexpr size_t kScatteredParts = 3;
 
-// A round may take one part in so many longer than it must.
-constexpr size_t kSlackParts = 8;
-
 // Of a spark's time.
 constexpr int kFirstDelayParts = 16;
 constexpr Duration kLongestFirstDelay = 8ms;
 constexpr Duration kLongestDelay = 1s;
 // The delay doubles with so many more tasks for each thread, even if some are ending.
 constexpr size_t kStallsPerDoubling = 16;
-
-size_t turns(size_t sparks, size_t width) { return (sparks + width - 1) / width; }
 
 }  // namespace
 
@@ -48,30 +42,6 @@ size_t affordable_objects(Duration each, size_t turns, Duration wait) {
   if (const std::optional<uint64_t> any = whim()) return *any % 2 == 0 ? SIZE_MAX / 2 : 0;
   const int64_t worth = std::clamp<int64_t>(static_cast<int64_t>(turns), 1, kMostWorth);
   return (each * worth + wait / kWaitParts) / kPriceOfObject;
-}
-
-std::vector<size_t> even_out(std::span<const size_t> homes, std::span<const size_t> widths) {
-  std::vector<size_t> places(homes.begin(), homes.end());
-  if (whim()) {
-    for (size_t& place : places) place = (place + whim().value_or(0)) % widths.size();
-    return places;
-  }
-  std::vector<size_t> counts(widths.size());
-  for (const size_t home : homes) ++counts[home];
-  const size_t fair = turns(homes.size(), std::reduce(widths.begin(), widths.end()));
-  std::vector<bool> is_overloaded;
-  for (size_t node = 0; node < widths.size(); ++node)
-    is_overloaded.push_back(turns(counts[node], widths[node]) > fair + fair / kSlackParts);
-  const auto is_emptier = [&](size_t a, size_t b) {
-    return (counts[a] + 1) * widths[b] < (counts[b] + 1) * widths[a];
-  };
-  for (size_t& place : std::views::reverse(places)) {
-    if (!is_overloaded[place] || turns(counts[place], widths[place]) <= fair) continue;
-    --counts[place];
-    place = std::ranges::min(std::views::iota(size_t{0}, widths.size()), is_emptier);
-    ++counts[place];
-  }
-  return places;
 }
 
 Duration stall_delay(const Stall& stall) {

@@ -5,7 +5,6 @@
 #include <cstddef>
 #include <optional>
 #include <span>
-#include <vector>
 
 #include "base/switch.h"
 #include "base/time.h"
@@ -35,10 +34,10 @@ inline constexpr size_t kSearchedObjects = 1024;
 inline Hint kLoot{"loot"};
 inline constexpr size_t kMostLootBranches = 64;
 
-// See Note [Dealing].
-inline Hint kDealing{"dealing"};
-// A shorter round gains less than a move would cost it.
-inline constexpr Duration kLeastDealtRound = 2ms;
+// See Note [Shares].
+inline Hint kShares{"shares"};
+// On its maker's node. A shorter round is over before its shares would be back.
+inline constexpr Duration kLeastSharedRound = 2ms;
 
 // See Note [Stalls].
 inline Hint kStalls{"stalls"};
@@ -51,10 +50,6 @@ std::optional<size_t> best_home(std::span<const size_t> bytes, size_t here);
 // How many objects of input a spark may take away from its data, if it should run for `each`, its list takes
 // its node's threads so many `turns`, and a thief has wanted it for `wait`.
 size_t affordable_objects(Duration each, size_t turns, Duration wait);
-
-// Gives a node to each spark of a list. `homes` are the nodes that have their inputs, as indices into
-// `widths`, which are the nodes' threads. Sparks move only off a node that would make the round much longer.
-std::vector<size_t> even_out(std::span<const size_t> homes, std::span<const size_t> widths);
 
 // Of one kind of spark, on one node.
 struct Stall {

@@ -52,9 +52,9 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   if (drops_sparks_) machine_.sparks().clear();
   const bool made_sparks = machine_.sparks().size() > 0;
   if (has_peers_) self.longest_task = std::max(self.longest_task, task.ran_alone + took);
-  const bool awaits_loop = made_sparks && publish_sparks(task, took, now);
+  bool awaits_loop = made_sparks && publish_sparks(task, took, now);
   if (const size_t length = machine_.sparks().take_list(); length > 0 && has_peers_)
-    note_list(length, Tasks::urgency(task) == Urgency::kDemanded);
+    awaits_loop = note_list(length) || awaits_loop;
   if (made_sparks && shows_nodes)
     next_prompt_look_ = std::max(next_prompt_look_.load(), now - policy::kPromptLookCredit) +
                         (are_peers_at_work_ ? policy::kPromptLookCost : policy::kFruitlessLookCost);
@@ -136,8 +136,7 @@ bool Scheduler::publish_sparks(TaskRecord& task, Duration took, Time now) {
   sparks_.add_made(made, task.rank, task.sparks_made, {now, creator});
   own().last_code = task.last_code = made.back().code;
   if (has_peers_) ballast_.on_shown(made.back().code, took);
-  const bool awaits_loop = has_peers_ && note_sparks(made, task.rank, task.sparks_made,
-                                                     Tasks::urgency(task) == Urgency::kDemanded);
+  const bool awaits_loop = has_peers_ && note_sparks(made, task.rank, task.sparks_made);
   const bool is_held = !is_list(made) && ballast_.holds_at_first(made.front().code);
   if (task.sparks_made == 0) task.node_worked = has_peers_ ? all_worked() : Duration{};
   task.sparks_made += made.size();
@@ -149,44 +148,36 @@ bool Scheduler::publish_sparks(TaskRecord& task, Duration took, Time now) {
 }
 
 // The loop sees one spark of each kind, and all those that it may send to their data.
-bool Scheduler::note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial,
-                            bool is_demanded) {
+bool Scheduler::note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial) {
   constexpr size_t kMaxSamples = 64;
   std::vector<Notes::Spark>& notes = notes_.own().made;
   bool is_pressing = false;
   bool follows_data = false;
   bool matters = false;
-  bool is_dealt = false;
   for (size_t i = 0; i < made.size(); ++i) {
     const bool is_first = i == 0 || made[i].depth_words != made[i - 1].depth_words;
     // One spark of a list speaks for those after it.
     if (is_first || (i < kMaxSamples && !matters))
       matters =
           may_leave(made[i].thunk, made[i].code, /*is_sample=*/is_list(made) && i % (kMaxSamples / 2) == 0);
-    if (is_first) is_dealt = is_demanded && this->is_dealt(made[i].code);
-    follows_data = follows_data || is_dealt || (matters && ballast_.follows_data(made[i].code));
-    const bool is_wanted = matters || is_dealt;
+    follows_data = follows_data || (matters && ballast_.follows_data(made[i].code));
     const bool is_sample = (is_first || made[i].code != made[i - 1].code) && notes.size() < kMaxSamples;
-    if (is_wanted || is_sample)
-      notes.push_back({made[i].thunk, parent.child(made[i].depth_words, serial + i), is_wanted, is_dealt});
-    is_pressing = is_pressing || is_wanted;
+    if (matters || is_sample)
+      notes.push_back({made[i].thunk, parent.child(made[i].depth_words, serial + i), matters});
+    is_pressing = is_pressing || matters;
   }
   note_listed(made);
   if (is_pressing) call_loop();
   return follows_data && evaluators_.size() > 1;
 }
 
-bool Scheduler::is_dealt(uint32_t code) const {
-  return policy::kDealing && ballast_.is_in_rounds(code) && ballast_.follows_data(code) &&
-         !ballast_.seldom_leaves(code);
-}
-
-void Scheduler::note_list(size_t length, bool is_demanded) {
+bool Scheduler::note_list(size_t length) {
   const uint32_t code = own().last_code;
   ballast_.on_list(code, length);
-  if (!is_demanded || !is_dealt(code)) return;
-  notes_.own().ended.push_back({code, length});
+  if (!policy::kShares.applies(ballast_.is_in_rounds(code))) return false;
+  notes_.own().rounds.push_back({code, length});
   call_loop();
+  return evaluators_.size() > 1;
 }
 
 // A thunk that went along with another's loan would be a spark no more, so the packer must know their codes.

@@ -26,9 +26,9 @@
 #include "sched/local/tasks.h"
 #include "sched/notes.h"
 #include "sched/remote/ballast.h"
-#include "sched/remote/dealer.h"
 #include "sched/remote/loot.h"
 #include "sched/remote/pipelines.h"
+#include "sched/remote/shares.h"
 
 namespace lazuli::sched {
 
@@ -78,6 +78,7 @@ class Scheduler {
     virtual void on_listed(Value spark, Header header) = 0;
     // The node that has a new spark's input, if the spark should go there; and sending sparks there.
     virtual std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender) = 0;
+    virtual bool suits_share(Value thunk, Value sibling) = 0;
     virtual void push(const net::Peer& to, const Batch& batch) = 0;
     virtual void on_root_ended(const machine::Outcome& outcome) = 0;
   };
@@ -119,7 +120,7 @@ class Scheduler {
   Tasks& tasks() { return tasks_; }
   Ballast& ballast() { return ballast_; }
   [[nodiscard]] const Pipelines& pipelines() const { return pipelines_; }
-  Dealer& dealer() { return dealer_; }
+  Shares& shares() { return shares_; }
   Grains& grains() { return grains_; }
   Sparks& sparks() { return sparks_; }
   // Of each of the group's sparks.
@@ -243,12 +244,10 @@ class Scheduler {
   bool run_slice(TaskRecord& task, Time& now);
   bool shows_sparks(Time now);
   void pay(const TaskRecord& task, const machine::Outcome& outcome, Duration took, Time& now);
-  // These two return whether the task should wait until the loop has seen its sparks.
+  // These three return whether the task should wait until the loop has seen its sparks.
   bool publish_sparks(TaskRecord& task, Duration took, Time now);
-  bool note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial,
-                   bool is_demanded);
-  [[nodiscard]] bool is_dealt(uint32_t code) const;
-  void note_list(size_t length, bool is_demanded);
+  bool note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial);
+  bool note_list(size_t length);
   void note_codes(std::span<const machine::Spark> made);
   [[nodiscard]] size_t listed_slot(uint32_t code) const {
     return (Grains::Key{code}.hash() >> 32) % listed_codes_.size();
@@ -269,9 +268,8 @@ class Scheduler {
   void send_to(const net::Peer& node, const Rank& rank, Value thunk, uint32_t hops);
   void push_leaving();
   void start_here(const Notes::Spark& spark, Time now);
-  // See Note [Dealing].
-  void deal(const Notes::Spark& spark, Value sibling, Time now);
-  void end_list(const Notes::List& list);
+  // See Note [Shares].
+  void share_out(const Notes::List& round, Time now);
 
   machine::Machine& machine_;
   Clock& clock_;
@@ -315,7 +313,7 @@ class Scheduler {
   uint64_t sparks_made_ = 0;  // By no task of its own.
   uint64_t known_waste_ = 0;
   std::map<std::pair<net::Peer, uint32_t>, Batch> leaving_;  // By where they go, and their hops.
-  Dealer dealer_{evaluators_.size()};
+  Shares shares_;
 };
 
 }  // namespace lazuli::sched

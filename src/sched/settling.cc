@@ -54,7 +54,7 @@ void Scheduler::settle(Time now) {
   if (machine_.sparks().size() > 0) {
     sparks_.add_made(machine_.sparks().all(), Rank::awaited(), sparks_made_, {now, {}});
     note_codes(machine_.sparks().all());
-    note_sparks(machine_.sparks().all(), Rank::awaited(), sparks_made_, /*is_demanded=*/false);
+    note_sparks(machine_.sparks().all(), Rank::awaited(), sparks_made_);
     sparks_made_ += machine_.sparks().size();
     machine_.sparks().clear();
   }
@@ -96,6 +96,7 @@ void Scheduler::pass_on(const Tasks::News& news) {
 }
 
 void Scheduler::read_notes(Notes::Page& page, Time now) {
+  for (const Notes::List& round : std::exchange(page.rounds, {})) share_out(round, now);
   for (const Notes::Spark& spark : page.made) {
     if (!SparkQueue::is_waiting(spark.thunk)) continue;
     ballast_.on_spark(spark.thunk);
@@ -105,15 +106,9 @@ void Scheduler::read_notes(Notes::Page& page, Time now) {
     }
     // It has not been lent yet, even if it is to leave.
     const Value sibling = (&spark == &page.made.front() ? page.made.back() : page.made.front()).thunk;
-    if (spark.is_dealt) {
-      deal(spark, sibling, now);
-    } else {
-      stays(spark.rank, spark.thunk, sibling);
-    }
+    stays(spark.rank, spark.thunk, sibling);
   }
   page.made.clear();
-  for (const Notes::List& list : page.ended) end_list(list);
-  page.ended.clear();
   for (const Notes::Listed& listed : page.listed) listener_.on_listed(listed.value, listed.header);
   page.listed.clear();
   for (const Notes::Spark& spark : page.refused) {
@@ -147,23 +142,28 @@ bool Scheduler::leave_for_data(const Rank& rank, Value thunk, Value sibling, con
   return home.has_value();
 }
 
-// One that moves its shard must not go back to it.
-void Scheduler::deal(const Notes::Spark& spark, Value sibling, Time now) {
-  pipelines_.note(spark.thunk);
-  const uint32_t code = spark.thunk.header().low();
-  const Dealer::Node home = listener_.place_for(spark.thunk, sibling, nullptr);
-  if (!home && !ballast_.is_heavy(spark.thunk, sibling)) return ballast_.on_unplaced(code);
-  const Dealer::Node node = dealer_.deal(code, home);
-  if (node) return send_to(*node, spark.rank, spark.thunk, node == home ? 1 : kMaxHops);
-  if (home) start_here(spark, now);
-  ballast_.on_placed(spark.thunk, /*is_arrival=*/false);
-}
-
-void Scheduler::end_list(const Notes::List& list) {
+// Its first sparks may have been started or stolen already.
+void Scheduler::share_out(const Notes::List& round, Time now) {
+  const Group* group = sparks_.shallowest([&](const Group& one) {
+    return one.code() == round.code && !one.is_borrowed() && one.size() <= round.length &&
+           one.gone() + one.size() >= round.length;
+  });
+  if (group == nullptr || shares_.width() == 0) return;
   const Duration work =
-      grains_.mean_at_any_depth(list.code).value_or(Duration{}) * static_cast<int64_t>(list.length);
-  dealer_.end_list(list.code,
-                   policy::kDealing.applies(work > policy::kLeastDealtRound * std::ssize(evaluators_)));
+      grains_.mean_at_any_depth(round.code).value_or(Duration{}) * static_cast<int64_t>(round.length);
+  if (!policy::kShares.applies(round.length >= shares_.width() && !is_wasteful(now) &&
+                               work > policy::kLeastSharedRound * std::ssize(evaluators_) &&
+                               listener_.suits_share(group->thunk(), group->sibling())))
+    return;
+  const std::vector<Shares::Node> nodes = shares_.cut(round.length);
+  auto node = nodes.end() - std::ssize(group->sparks());
+  Rank rank = group->rank();
+  for (const SparkQueue::Spark& spark : group->sparks()) {
+    rank.steps.back() = spark.step;
+    if (*node && SparkQueue::is_waiting(spark.thunk)) send_to(**node, rank, spark.thunk, kMaxHops);
+    ++node;
+  }
+  push_leaving();
 }
 
 void Scheduler::send_to(const net::Peer& node, const Rank& rank, Value thunk, uint32_t hops) {

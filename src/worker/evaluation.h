@@ -140,6 +140,7 @@ class Evaluation : public Work,
   bool is_input(Value remote, Header spark) override { return global_heap_.is_input(remote, spark); }
   void on_sparked(Header header) override { global_heap_.on_sparked(header); }
   void on_listed(Value spark, Header header) override { global_heap_.on_listed(spark, header); }
+  bool suits_share(Value thunk, Value sibling) override { return global_heap_.suits_share(thunk, sibling); }
   void push(const net::Peer& to, const sched::Batch& batch) override { stealing_.push(to, batch, now_); }
   void on_spark_ended(Value result) override { bundles_.on_result(result); }
   void on_root_ended(const machine::Outcome& outcome) override;

@@ -101,7 +101,7 @@ void Evaluation::count(wire::Tally& tally) {
   more("abandoned_copies", graph.abandoned_copies);
   more("resumed_copies", graph.resumed_copies);
   more("loans_taken_back", graph.loans_taken_back);
-  more("rounds_of_shards", scheduler_.dealer().spread_lists());
+  more("rounds_of_shards", scheduler_.shares().rounds());
   (*stats.mutable_more())["max_task_seconds"] = seconds(scheduler_.longest_task());
   const Time time = context_.clock.read(now_);
   (*stats.mutable_more())["max_kernel_call_seconds"] =

@@ -110,10 +110,6 @@ bool Ballast::holds(const SparkQueue::Group& group, Duration each, bool is_thief
   return weighing.next != kNever;
 }
 
-bool Ballast::is_heavy(Value spark, Value sibling) {
-  return weigh(spark, sibling, policy::kLightObjects) >= policy::kLightObjects;
-}
-
 // The first spark of a walk is wanted before any of its kind has gone anywhere.
 bool Ballast::is_spread(const SparkQueue::Group& group) {
   const std::span<const Value> inputs = inputs_.of(group.thunk(), group.sibling());

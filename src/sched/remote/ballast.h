@@ -47,7 +47,6 @@ class Ballast {
   [[nodiscard]] bool is_in_rounds(uint32_t code) const {
     return is_listed(code) && lists_[slot_of(code)].is_steady;
   }
-  bool is_heavy(Value spark, Value sibling);
   void on_spark(Value thunk);
   void set_has_spilled(bool has_spilled) { has_spilled_ = has_spilled; }
   // Whether the group's first spark, which should take `each`, is to stay here for now. Only a thief that is

@@ -48,6 +48,12 @@ void Stealing::set_roster(const Roster& roster, const std::optional<net::Peer>& 
   const Roster::Closure before = roster_ ? roster_->closure() : Roster::Closure{};
   roster_ = roster;
   if (roster.closure() != before) follow_closure();
+  // In a large roster, no node may deal with all the others.
+  std::vector<net::Peer> sharers;
+  for (size_t other = 0; nodes_ <= Roster::kLarge && other < nodes_; ++other) {
+    if (roster.is_present(other) && roster.takes_work(other)) sharers.push_back(roster.at(other));
+  }
+  scheduler_.shares().set_nodes(sharers, self_, scheduler_.evaluators());
 }
 
 bool Stealing::takes_work(const net::Peer& peer) const {
@@ -59,7 +65,6 @@ bool Stealing::takes_work(const net::Peer& peer) const {
 void Stealing::follow_closure() {
   std::erase_if(waiters_, [&](const Waiter& waiter) { return !takes_work(waiter.thief); });
   std::erase_if(sleepers_, [&](const auto& sleeper) { return !takes_work(sleeper.first); });
-  scheduler_.dealer().keep_only([&](const net::Peer& peer) { return takes_work(peer); });
   if (const bool was_closed = std::exchange(is_closed_, !takes_work(self_)); was_closed == is_closed_) return;
   held_lifelines_.clear();
   refusals_ = 0;
@@ -107,6 +112,8 @@ void Stealing::on_message(const net::Peer& from, std::string_view bytes, Time no
       return bundles_.on_claim(from, message.claim());
     case wire::Steal::kWithdrawal:
       return forget_waiter(from);
+    case wire::Steal::kDecline:
+      return scheduler_.shares().set_width(from, 0);
     case wire::Steal::kStraggling:
       return on_straggling(from, message.straggling().share(), now);
     case wire::Steal::kRelief:
@@ -120,7 +127,7 @@ void Stealing::on_message(const net::Peer& from, std::string_view bytes, Time no
 void Stealing::on_peer_lost(const net::Peer& peer) {
   if (question_ && question_->victim == peer) question_->deadline = {};
   forget_waiter(peer);
-  scheduler_.dealer().keep_only([&](const net::Peer& other) { return other != peer; });
+  scheduler_.shares().set_width(peer, 0);
   bundles_.on_peer_lost(peer);
   leads_.forget(peer);
   lenders_.erase(peer);
@@ -325,6 +332,12 @@ void Stealing::on_grant(const net::Peer& from, const wire::Grant& grant, Time no
   counters_.sparks_stolen += count;
   ++counters_.grants;
   refusals_ = 0;
+  if (batch.hops > 0 &&
+      (is_stopped_ || now < std::max(rests_until_, relieved_until_) || sparing_.is_presumed_slow())) {
+    wire::Steal message;
+    message.mutable_decline();
+    send(from, message);
+  }
   if (batch.hops > 0) return;
 
   has_asked_ahead_ = false;
@@ -359,7 +372,7 @@ void Stealing::on_request(const net::Peer& from, const wire::Request& request, T
                           read_kinds(request.held()),
                           request.is_new(),
                           is_slow ? turns * share_ / request.slow_share() : 1};
-  if (takes_work(from)) scheduler_.dealer().on_thief(from, evaluators);
+  scheduler_.shares().set_width(from, is_slow ? 0 : evaluators);
   sparing_.set_round_trip(host_.estimate(from).round_trip);
   const Batch batch = sparing_.spare(appetite, 1, now);
   const Occasion occasion = request.takes_bundles() ? Occasion::kRequestForBundles : Occasion::kRequest;

@@ -81,7 +81,9 @@ bool Hands::has_hand(Value spark, Value sibling) {
 }
 
 bool Hands::are_due(Value spark, Value sibling) {
-  if (tables_.heap.old_bytes() > tables_.heap.limit_bytes() / 2 || !has_hand(spark, sibling)) return false;
+  if (!policy::kHands || tables_.heap.old_bytes() > tables_.heap.limit_bytes() / 2 ||
+      !has_hand(spark, sibling))
+    return false;
   Deals& deals = deals_[spark.header().low()];
   deals.in_vain = deals.last == nullptr || deals.last->cells.empty() ? 1 : deals.in_vain + 1;
   return std::has_single_bit(deals.in_vain);
