@@ -30,10 +30,6 @@ inline constexpr size_t kLightObjects = 256;
 inline constexpr size_t kMostWeighingSteps = 16384;
 inline constexpr size_t kSearchedObjects = 1024;
 
-// The sparks inside a stolen branch do not go back to their data.
-inline Hint kLoot{"loot"};
-inline constexpr size_t kMostLootBranches = 64;
-
 // See Note [Shares].
 inline Hint kShares{"shares"};
 // On its maker's node. A shorter round is over before its shares would be back.

@@ -50,12 +50,6 @@ inline constexpr Duration kLeastReorderedSpark = 250us;
 // So there a batch has two sparks, and one more for every so many that have left the list.
 inline constexpr size_t kGonePerSpark = 8;
 
-// A thief first asks the node that last told of the earliest spare spark.
-inline Hint kLeads{"leads"};
-// A lead is followed for as long as this many batches of earlier work take.
-inline constexpr int kLeadBatches = 4;
-inline constexpr size_t kMaxLeads = 32;
-
 // Many short sparks with flat inputs and results go as one loan.
 inline Hint kBundles{"bundles"};
 // For fewer or longer sparks, loans cost little.

@@ -26,8 +26,6 @@
 #include "sched/local/tasks.h"
 #include "sched/notes.h"
 #include "sched/remote/ballast.h"
-#include "sched/remote/loot.h"
-#include "sched/remote/pipelines.h"
 #include "sched/remote/shares.h"
 
 namespace lazuli::sched {
@@ -119,7 +117,6 @@ class Scheduler {
 
   Tasks& tasks() { return tasks_; }
   Ballast& ballast() { return ballast_; }
-  [[nodiscard]] const Pipelines& pipelines() const { return pipelines_; }
   Shares& shares() { return shares_; }
   Grains& grains() { return grains_; }
   Sparks& sparks() { return sparks_; }
@@ -170,8 +167,6 @@ class Scheduler {
   [[nodiscard]] bool is_held(const Group& group, Time now) const {
     return has_peers_ && tasks_.stalls().holds(group.key(), now);
   }
-  // Whether this node has made a long list of such sparks.
-  [[nodiscard]] bool has_listed(uint32_t code) const { return listed_codes_[listed_slot(code)] == code; }
   // What is expected of the sparks that are starting. Zero if that is unknown.
   [[nodiscard]] Duration spark_time() const { return last_spark_time_; }
   // Whether the order of sparks matters, since the search may end before it has needed them all.
@@ -263,8 +258,6 @@ class Scheduler {
   // settling.cc: what the loop does for the evaluators.
   void read_notes(Notes::Page& page, Time now);
   void pass_on(const Tasks::News& news);
-  // Returns whether a new spark is still waiting here, and has not been sent to its data.
-  bool stays(const Rank& rank, Value thunk, Value sibling, const Arrival& arrival = {});
   void send_to(const net::Peer& node, const Rank& rank, Value thunk, uint32_t hops);
   void push_leaving();
   void start_here(const Notes::Spark& spark, Time now);
@@ -289,8 +282,6 @@ class Scheduler {
   std::atomic<bool> are_peers_at_work_ = false;
   std::atomic<bool> has_sleepers_ = false;
   Ballast ballast_{machine_.heap(), clock_};
-  Loot loot_;
-  Pipelines pipelines_;
 
   // Evaluators write these, but not for every spark.
   alignas(heap::kCacheLineBytes) std::atomic<bool> needs_settling_ = false;

@@ -31,15 +31,13 @@ void Scheduler::add_borrowed(const Batch& batch, const net::Peer& lender, Time n
   const Arrival arrival{batch.hops > 0 && batch.hops < kMaxHops ? &lender : nullptr, batch.hops};
   own().next_look = now;
   held_sparks_ = 0;
-  if (policy::kLoot && batch.hops == 0 && batch.thunks.size() == 1 &&
-      SparkQueue::is_waiting(batch.thunks.front()))
-    loot_.add(batch.thunks.front().header().low(), batch.runs.back().rank);
   auto thunk = batch.thunks.begin();
   for (const Batch::Run& run : batch.runs) {
     Rank rank = run.rank;
     for (size_t i = 0; i < run.count; ++i, ++thunk, ++rank.steps.back()) {
       const Value sibling = thunk == batch.thunks.begin() ? batch.thunks.back() : batch.thunks.front();
-      if (stays(rank, *thunk, sibling, arrival)) sparks_.add(rank, *thunk, {now, {}, /*is_borrowed=*/true});
+      if (SparkQueue::is_waiting(*thunk) && !leave_for_data(rank, *thunk, sibling, arrival))
+        sparks_.add(rank, *thunk, {now, {}, /*is_borrowed=*/true});
     }
   }
   push_leaving();
@@ -100,13 +98,10 @@ void Scheduler::read_notes(Notes::Page& page, Time now) {
   for (const Notes::Spark& spark : page.made) {
     if (!SparkQueue::is_waiting(spark.thunk)) continue;
     ballast_.on_spark(spark.thunk);
-    if (!spark.is_wanted) {
-      pipelines_.note(spark.thunk);
-      continue;
-    }
+    if (!spark.is_wanted) continue;
     // It has not been lent yet, even if it is to leave.
     const Value sibling = (&spark == &page.made.front() ? page.made.back() : page.made.front()).thunk;
-    stays(spark.rank, spark.thunk, sibling);
+    leave_for_data(spark.rank, spark.thunk, sibling);
   }
   page.made.clear();
   for (const Notes::Listed& listed : page.listed) listener_.on_listed(listed.value, listed.header);
@@ -127,17 +122,10 @@ void Scheduler::start_here(const Notes::Spark& spark, Time now) {
   task.began_at = now;
 }
 
-bool Scheduler::stays(const Rank& rank, Value thunk, Value sibling, const Arrival& arrival) {
-  if (!SparkQueue::is_waiting(thunk)) return false;
-  pipelines_.note(thunk);
-  return !leave_for_data(rank, thunk, sibling, arrival);
-}
-
 bool Scheduler::leave_for_data(const Rank& rank, Value thunk, Value sibling, const Arrival& arrival) {
   if (!SparkQueue::is_waiting(thunk)) return false;
-  const std::optional<net::Peer> home = !policy::kFollowing || loot_.has(thunk.header().low(), rank)
-                                            ? std::nullopt
-                                            : listener_.place_for(thunk, sibling, arrival.sender);
+  const std::optional<net::Peer> home =
+      policy::kFollowing ? listener_.place_for(thunk, sibling, arrival.sender) : std::nullopt;
   home ? send_to(*home, rank, thunk, arrival.hops + 1) : ballast_.on_unplaced(thunk.header().low());
   return home.has_value();
 }

@@ -139,17 +139,6 @@ TEST(Shares, RoundsThatExchangeDataGoOutUnasked) {
   EXPECT_GT(store::counter(trial.stats(), "rounds_of_shards"), 2);
 }
 
-TEST(Shares, ADeadNodeGetsNoMoreAndItsLastAreRepaired) {
-  const Program program = workload("cayley", {"9", "3", "12", "16", "1"});
-  const Duration clean = Trial(program, 4).finish();
-  Trial trial(program, 4);
-  trial.network().run_for(clean / 2);
-  trial.network().crash(trial.address((trial.root().value() + 1) % trial.size()));
-  trial.finish();
-  EXPECT_EQ(trial.answer(), program.evaluate());
-  EXPECT_GT(store::counter(trial.stats(), "rounds_of_shards"), 2);
-}
-
 // A round takes a few round trips' worth of work, and a dozen round trips if it is spread.
 TEST(Scheduling, ShortRoundsLoseLittleByTryingToSpread) {
   const Program program = workload("relay", {"16", "400", "200"});

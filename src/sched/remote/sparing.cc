@@ -68,11 +68,6 @@ std::optional<Rank> Sparing::rank_after(Duration time) {
   return reached != nullptr ? reached->rank() : last;
 }
 
-std::optional<Rank> Sparing::earliest_spare(Time now) {
-  const Group* group = find_spare({Wish::kEarlier, {}, Rank::last()}, now);
-  return group == nullptr ? std::nullopt : std::optional(group->rank());
-}
-
 bool Sparing::is_worth_reordering(const Group& group, Time now) const {
   const std::optional<Duration> each = scheduler_.expected_time(group);
   return !each ||
@@ -175,11 +170,6 @@ const SparkQueue::Group* Sparing::find_spare(const Appetite& appetite, Time now)
 }
 
 const SparkQueue::Group* Sparing::find_among(Sparks::Filter is_suitable, const Appetite& appetite, Time now) {
-  if (const Pipelines& pipelines = scheduler_.pipelines(); pipelines.has_producers()) {
-    const Group* consumer = sparks_.shallowest(
-        [&](const Group& group) { return !pipelines.is_producer(group) && is_suitable(group); });
-    if (consumer != nullptr || appetite.kind != Wish::kIdle) return consumer;
-  }
   if (appetite.kind == Wish::kEarlier || scheduler_.is_wasteful(now)) {
     const Group* earliest = sparks_.earliest(
         [&](const Group& group) { return is_suitable(group) && is_worth_reordering(group, now); });

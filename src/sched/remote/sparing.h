@@ -63,8 +63,6 @@ class Sparing {
   bool has_spare(const Appetite& appetite, Time now) { return find_spare(appetite, now) != nullptr; }
   // Takes sparks out of the queues, for one of so many thieves. Settle the scheduler once they are lent.
   Batch spare(const Appetite& appetite, size_t thieves, Time now);
-  // The rank of the first sparks that a node with later work would get.
-  std::optional<Rank> earliest_spare(Time now);
 
  private:
   using Group = SparkQueue::Group;

@@ -82,8 +82,6 @@ void Stealing::on_message(const net::Peer& from, std::string_view bytes, Time no
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     throw Error("malformed message about stealing");
   }
-  if (policy::kLeads && message.has_earliest_spare())
-    leads_.hear(from, read_rank(message.earliest_spare()), now);
   const auto follow_hint = [&](const wire::Hint& hint) {
     if (hint.victim().empty()) return;
     if (const net::Peer victim = net::Peer::from_bytes(hint.victim()); victim != self_) hint_ = victim;
@@ -129,7 +127,6 @@ void Stealing::on_peer_lost(const net::Peer& peer) {
   forget_waiter(peer);
   scheduler_.shares().set_width(peer, 0);
   bundles_.on_peer_lost(peer);
-  leads_.forget(peer);
   lenders_.erase(peer);
   for (std::optional<net::Peer>* victim : {&hint_, &last_victim_, &stands_at_}) {
     if (*victim == peer) victim->reset();
@@ -200,8 +197,7 @@ Time Stealing::seek_while_busy(const Appetite& appetite, Time now) {
       ask(*last_victim_, appetite, now);
   } else if (scheduler_.worked() >= next_reorder_) {
     delay_reordering(scheduler_.reorder_time(now) / policy::kQuestionParts);
-    const std::optional<net::Peer> known =
-        appetite.kind == Wish::kEarlier ? best_lead(appetite.before, now) : last_victim_;
+    const std::optional<net::Peer> known = appetite.kind == Wish::kEarlier ? std::nullopt : last_victim_;
     // The earliest work is as likely to be on any node.
     const bool is_near = random_() % (near_.size() + far_.size()) < near_.size();
     ask(known ? *known : random_victim(is_near), appetite, now);
@@ -216,7 +212,7 @@ Time Stealing::seek_while_idle(const Appetite& appetite, Time now) {
     last_attempt_ = now;
   }
   if (refusals_ < policy::kStealAttempts) {
-    ask(choose_victim(now), appetite, now);
+    ask(choose_victim(), appetite, now);
     last_attempt_ = now;
     return question_->deadline;
   }
@@ -236,16 +232,11 @@ Time Stealing::seek_while_idle(const Appetite& appetite, Time now) {
   return last_attempt_ + policy::kStealRetryInterval;
 }
 
-net::Peer Stealing::choose_victim(Time now) {
-  const std::optional<net::Peer> lead = refusals_ == 0 ? best_lead(Rank::last(), now) : std::nullopt;
-  for (const std::optional<net::Peer>& known : {lead, std::exchange(hint_, {}), last_victim_}) {
+net::Peer Stealing::choose_victim() {
+  for (const std::optional<net::Peer>& known : {std::exchange(hint_, {}), last_victim_}) {
     if (known && known != stands_at_) return *known;
   }
   return random_victim(refusals_ < policy::kNearAttempts);
-}
-
-std::optional<net::Peer> Stealing::best_lead(const Rank& before, Time now) const {
-  return leads_.best(before, now - policy::kLeadBatches * scheduler_.reorder_time(now));
 }
 
 void Stealing::withdraw() {
@@ -292,9 +283,7 @@ void Stealing::ask(const net::Peer& victim, const Appetite& appetite, Time now) 
     stands_at_ = victim;
     told_held_ = appetite.held;
   }
-  write_earliest_spare(message, now);
   send(victim, message);
-  leads_.forget(victim);
   sparing_.set_round_trip(host_.estimate(victim).round_trip);
   question_ = {victim, appetite.kind,
                now + (appetite.kind == Wish::kSoon ? policy::kStealNotice : policy::kStealPatience) +
@@ -387,7 +376,6 @@ void Stealing::on_request(const net::Peer& from, const wire::Request& request, T
   wire::Steal message;
   wire::Hint& hint = *message.mutable_refusal();
   if (last_victim_ && nodes_ <= Roster::kLarge) hint.set_victim(last_victim_->bytes());
-  write_earliest_spare(message, now);
   send(from, message);
 }
 
@@ -449,7 +437,6 @@ void Stealing::grant(const net::Peer& to, const Batch& batch, Occasion occasion,
   grant.set_is_own(batch.is_own);
   grant.set_hops(batch.hops);
   grant.set_has_more(sparing_.has_spare(now));
-  write_earliest_spare(message, now);
   const bool is_fine = occasion == Occasion::kRequestForBundles &&
                        policy::kBundles.applies(batch.thunks.size() >= policy::kLeastBundle && mean &&
                                                 *mean < policy::kLongestBundledSpark);
@@ -485,12 +472,6 @@ std::vector<Grains::Key> Stealing::read_kinds(const Kinds& kinds) const {
   std::vector<Grains::Key> keys;
   for (const wire::Kind& kind : kinds) keys.push_back({code_.header(kind.code()).low(), kind.depth_words()});
   return keys;
-}
-
-void Stealing::write_earliest_spare(wire::Steal& out, Time now) {
-  if (!scheduler_.is_ordered(now)) return;
-  if (const std::optional<Rank> rank = sparing_.earliest_spare(now))
-    write_rank(*out.mutable_earliest_spare(), *rank);
 }
 
 void Stealing::write_timing(wire::Timing& out, Grains::Key key, Duration mean, uint64_t count) const {

@@ -35,7 +35,6 @@
 #include "sched/code_numbers.h"
 #include "sched/members/roster.h"
 #include "sched/remote/bundles.h"
-#include "sched/remote/leads.h"
 #include "sched/remote/pace.h"
 #include "sched/remote/sparing.h"
 #include "sched/scheduler.h"
@@ -124,9 +123,8 @@ class Stealing {
   void on_grant(const net::Peer& from, const wire::Grant& grant, Time now);
   void on_no_work();
   Time seek_while_busy(const Appetite& appetite, Time now);
-  net::Peer choose_victim(Time now);
+  net::Peer choose_victim();
   void withdraw();
-  [[nodiscard]] std::optional<net::Peer> best_lead(const Rank& before, Time now) const;
   void delay_reordering(Duration delay);
   net::Peer random_victim(bool is_near);
 
@@ -144,7 +142,6 @@ class Stealing {
   [[nodiscard]] std::vector<Grains::Key> read_kinds(const Kinds& kinds) const;
   [[nodiscard]] bool is_new() const { return counters_.grants == 0 && root_ != self_; }
   void read_timing(const wire::Timing& timing);
-  void write_earliest_spare(wire::Steal& out, Time now);
   void send(const net::Peer& to, const wire::Steal& message);
 
   Scheduler& scheduler_;
@@ -183,8 +180,7 @@ class Stealing {
   std::vector<Grains::Key> told_held_;  // In its standing request and its lifelines.
   Time helps_from_ = kNever;            // While its tasks are stalled.
   Time hungry_at_;                      // When it last was.
-  Leads leads_;
-  int refusals_ = 0;  // Since it last had work.
+  int refusals_ = 0;                    // Since it last had work.
   bool has_asked_ahead_ = false;
   Time last_attempt_;
   Duration next_reorder_{};  // By Scheduler::worked.
