@@ -79,3 +79,13 @@ Real 8x4 on an idle machine, at 56b48a26, on eight programs of the second blind 
 | Under 0.95 | `findings`, `spinning`, `reordering` |
 
 Much of the worth of `ballast`, `dealing`, `stalls` and `loot` came from `countdown` alone, which then varied with the relay that it happened to get.
+
+| Hint | Verdict | Because |
+| --- | --- | --- |
+| `dealing` | Replaced by `shares` | Above |
+| `loot`, `pipelines` | Deleted | Neither earned a tenth here, and their own evidence was thin |
+| `leads` | Deleted | It gave a simulated search for the first solution about 7%, and `containers` nothing |
+| `awaiting_inputs` | Stays | Without it a simulated job that gains nothing takes 1.44 times one node's time, for 1.02 |
+| `habits`, `buying_leads` | Stay | Without both, `rotations` sends 563 MB for 294, and `polycubes` waits 3,600 times for 850. But `cospectral` was quicker. The race hides all that in `crossings` |
+| `bundles`, `branches`, `lazy_arrays`, `forerunners`, `purses` | Stay, **against the rule** | The set has no program of their shapes, so it says nothing of them |
+| The others within the noise | Stay, undecided | One timing cannot tell a tenth from nothing |

@@ -30,7 +30,7 @@ class Notes : private heap::Roots {
     std::vector<Spark> made;      // They are in a queue too.
     std::vector<Spark> refused;   // Taken from a queue and not started, since their input is on another node.
     std::vector<uint32_t> codes;  // Of sparks, each at least the first time that it is seen.
-    std::vector<List> rounds;  // See Note [Shares].
+    std::vector<List> rounds;     // See Note [Shares].
     std::vector<Listed> listed;   // The sparks of long lists.
   };
 
