@@ -44,7 +44,7 @@ minimiseSorted bound isSolution children root =
 solve :: Problem node -> Maybe node
 {-# NOINLINE solve #-}
 solve problem = case openBoard problem of
-  board | isInOrder board -> inOrder problem
+  board | isInOrder board -> inOrder (boundOf problem) (isSolutionOf problem) (childrenOf problem) (rootOf problem)
   !board -> case rounds problem board of
     !winner -> closeBoard board winner `pseq` case winner of
       Just key | isDoubtful key -> solve problem {needed = key : needed problem}
