@@ -13,7 +13,7 @@ import Lazuli.Base (Located, build, oneShot)
 import qualified Lazuli.List as List
 import Lazuli.Monad (Semigroup (..), liftA2, stimesIdempotentMonoid)
 import Lazuli.Ord (steer, turn)
-import Lazuli.Prim (Box (..), newBytes, newItems, readItem, writeItem)
+import Lazuli.Prim (Box (..), readItem)
 import Lazuli.Read (Read (..), readApplied, readListPrecDefault)
 import qualified Lazuli.TreeDraft as Draft
 
@@ -298,43 +298,46 @@ fromEntries entry list = ascending Bottom list
             upsertAll Box (\_ new _ -> Box new) (finishEarly insert stack) (map entry rest)
         | otherwise -> ascending (push key x stack) es
 
--- | 'upsert' for each entry. The tree is a draft while it is neither small nor so large that it may need to be spilled.
--- The count is that of the draft, or 0.
+-- | 'upsert' for each entry. The tree is a draft until it is so large that it may need to be spilled. Each use gets a
+-- copy of this, so the work is in functions of its own.
 upsertAll :: Ord k => (a -> Box a) -> (k -> a -> a -> Box a) -> Map k a -> [(k, a)] -> Map k a
 {-# INLINE upsertAll #-}
 upsertAll fresh revise start entries =
-  let !noLinks = newBytes 0; !noKeys = newItems 0 Draft.unused; !noValues = newItems 0 Draft.unused
-   in foldr step end entries start 0 noLinks noKeys noValues
+  let !small = if size start > Draft.mostNodes then Tip else start
+      !links = Draft.linksOf small
+      !keys = Draft.keysOf small
+      !values = Draft.valuesOf small
+   in foldr step end entries (if size start > Draft.mostNodes then start else Tip) links keys values
   where
-    end !tree !count !links !keys !values = if count == 0 then tree else Draft.finished links keys values
+    end !large !links !keys !values = if size large > 0 then large else Draft.finished links keys values
 
     {-# INLINE step #-}
-    step entry next = oneShot $ \ !tree -> oneShot $ \ !count -> oneShot $ \ !links -> oneShot $ \ !keys -> oneShot $ \ !values ->
+    step entry next = oneShot $ \ !large -> oneShot $ \ !links -> oneShot $ \ !keys -> oneShot $ \ !values ->
       case entry of
-        (!key, x)
-          | count == 0 -> plain $! upsert key (fresh x) (revise key x) tree
-          | otherwise -> descend (Draft.root links)
-          where
-            plain new
-              | size new < 32 || size new > 250000 = next new 0 links keys values
-              | otherwise =
-                  let !ls = Draft.linksOf new; !ks = Draft.keysOf new; !vs = Draft.valuesOf new
-                   in next Tip (size new) ls ks vs
-            descend !at | Box k <- readItem keys at = steer key k (replace at) $ \a b ->
-              let !side = fromEnum (b < a); !below = Draft.child links at side
-               in if below == 0 then add at side else descend below
-            replace at | Box old <- readItem values at, Box new <- revise key x old = store at new count links
-            add above side | Box new <- fresh x = store (count + 1) new (count + 1) $! Draft.addLeaf (count + 1) above side links
-            store !at new !total !linked =
-              let !ks = writeItem keys at key; !vs = writeItem values at new in roomy total linked ks vs
-            roomy total ls ks vs
-              | not (Draft.isFull ls total) = next Tip total ls ks vs
-              | total > 500000 = let !whole = Draft.finished ls ks vs in anew whole
-              | otherwise =
-                  let !ls' = Draft.widerLinks ls; !ks' = Draft.widerItems ks; !vs' = Draft.widerItems vs
-                   in next Tip total ls' ks' vs'
-            anew whole =
-              let !ls = newBytes 0; !ks = newItems 0 Draft.unused; !vs = newItems 0 Draft.unused in next whole 0 ls ks vs
+        (!key, x) ->
+          let !place = Draft.locate key links keys
+              old | place > 0, Box y <- readItem values place = Just y
+                  | size large > 0 = lookupLarge key large
+                  | otherwise = Nothing
+              store new
+                | size large > 0 = let !larger = insert key new large in next larger links keys values
+                | otherwise =
+                    let !linked = if place > 0 then links else Draft.addLeaf place links
+                        !at = if place > 0 then place else Draft.count linked
+                        !ks = Draft.put keys at key
+                        !vs = Draft.put values at new
+                     in if Draft.count linked <= Draft.mostNodes then next Tip linked ks vs else leave linked ks vs
+              leave linked ks vs =
+                let !whole = Draft.finished linked ks vs
+                    !noLinks = Draft.linksOf Tip
+                    !noKeys = Draft.keysOf Tip
+                    !noValues = Draft.valuesOf Tip
+                 in next whole noLinks noKeys noValues
+           in case maybe (fresh x) (revise key x) old of Box new -> store new
+
+lookupLarge :: Ord k => k -> Map k a -> Maybe a
+{-# NOINLINE lookupLarge #-}
+lookupLarge key tree = search key tree Nothing Just
 
 fromDistinctAscList :: [(k, a)] -> Map k a
 {-# INLINE fromDistinctAscList #-}

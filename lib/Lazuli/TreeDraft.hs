@@ -5,13 +5,17 @@
 --
 -- Nodes are numbered from 1, and a key and a value lie at their node's number. Each node has four links: its two
 -- children, its size and its parent. Node 0 stands for Tip, and its first child is the root.
-module Lazuli.TreeDraft
-  (Links, root, child, isFull, addLeaf, linksOf, keysOf, valuesOf, unused, widerLinks, widerItems, finished) where
+module Lazuli.TreeDraft (mostNodes, count, locate, addLeaf, put, linksOf, keysOf, valuesOf, unused, finished) where
 
 import Lazuli.Balance
+import Lazuli.Ord (steer)
 import Lazuli.Prim
 
 type Links = Bytes
+
+mostNodes :: Int
+{-# INLINE mostNodes #-}
+mostNodes = 500000
 
 child :: Links -> Int -> Int -> Int
 {-# INLINE child #-}
@@ -31,14 +35,26 @@ root :: Links -> Int
 {-# INLINE root #-}
 root links = child links 0 0
 
-isFull :: Links -> Int -> Bool
-{-# INLINE isFull #-}
-isFull links count = 16 * (count + 1) == bytesLength links
+count :: Links -> Int
+{-# INLINE count #-}
+count links = weight links (root links)
 
--- | Hangs a new node on one side of another, and restores the balance.
-addLeaf :: Int -> Int -> Int -> Links -> Links
+-- | The node that has a key. Or else, negated, the link from which it would hang.
+locate :: Ord k => k -> Links -> Items k -> Int
+{-# NOINLINE locate #-}
+locate !key !links !keys = go 0
+  where
+    go !link = case index32 links link of
+      0 -> negate link
+      at | Box k <- readItem keys at -> steer key k at (\a b -> go (4 * at + fromEnum (b < a)))
+
+-- | Hangs a new node where 'locate' has said, and restores the balance.
+addLeaf :: Int -> Links -> Links
 {-# NOINLINE addLeaf #-}
-addLeaf !new !above !side !start = climb new 1 $! set above side new $! set new 2 1 $! set new 3 above start
+addLeaf !place !start =
+  let !new = count start + 1
+      !roomy = if 16 * new < bytesLength start then start else widerLinks start
+   in climb new 1 $! set 0 (negate place) new $! set new 2 1 $! set new 3 (shiftRight (negate place) 2) roomy
   where
     climb !at !own !links
       | up == 0 = links
@@ -67,10 +83,10 @@ lift !at !links =
    in set at 2 total $! set up 2 rest $! set at 3 top $! set top upSide at $! set up 3 at $! set at (1 - side) up $!
         set inner 3 up $! set up side inner links
 
--- | These three make a draft of a tree, whose nodes they number in order, with room for as many more.
+-- | These three make a draft of a tree, whose nodes they number in order, with room for more.
 linksOf :: Map k a -> Links
 {-# NOINLINE linksOf #-}
-linksOf tree = let !blank = newBytes (32 * size tree) in go 0 0 0 tree blank
+linksOf tree = let !blank = newBytes (16 * roomFor tree) in go 0 0 0 tree blank
   where
     go !above !side !before (Node n _ _ left right) !links =
       let !at = before + size left + 1
@@ -87,22 +103,28 @@ valuesOf tree = itemsOf (\_ x -> Box x) tree
 
 itemsOf :: (k -> a -> Box b) -> Map k a -> Items b
 {-# INLINE itemsOf #-}
-itemsOf pick tree = let !blank = newItems (2 * size tree) unused in go 0 tree blank
+itemsOf pick tree = let !blank = newItems (roomFor tree) unused in go 0 tree blank
   where
     go !before (Node _ key x left right) !items | Box item <- pick key x =
       let !at = before + size left + 1 in go at right $! go before left $! writeItem items at item
     go _ Tip items = items
+
+roomFor :: Map k a -> Int
+roomFor tree = 2 * size tree + 8
 
 unused :: a
 {-# NOINLINE unused #-}
 unused = error "a draft has no such node"
 
 widerLinks :: Links -> Links
-{-# NOINLINE widerLinks #-}
 widerLinks !links = let !blank = newBytes (2 * bytesLength links) in moveBytes blank 0 links 0 (bytesLength links)
 
+-- | Writes an item, which may be the first beyond the end.
+put :: Items a -> Int -> a -> Items a
+{-# NOINLINE put #-}
+put !items !at x = let !roomy = if at < itemCount items then items else widerItems items in writeItem roomy at x
+
 widerItems :: Items a -> Items a
-{-# NOINLINE widerItems #-}
 widerItems !items = let !blank = newItems (2 * itemCount items) unused in go 0 blank
   where
     go !at !wider

@@ -7,11 +7,10 @@
 module Lazuli.TrieDraft (upsertAll) where
 
 import Lazuli.Base (oneShot)
-import qualified Lazuli.IntSet as IntSet
 import qualified Lazuli.List as List
 import Lazuli.Prim
-import Lazuli.Radix (IntMap (Tip))
-import Lazuli.TreeDraft (unused, widerItems)
+import Lazuli.Radix hiding (slotOf)
+import Lazuli.TreeDraft (put, unused)
 import Lazuli.Trie
 
 -- | 'upsert' for each entry. The first few go straight in. A table is emptied before it is too large to be spilled.
@@ -23,32 +22,31 @@ upsertAll fresh revise entries =
     {-# INLINE step #-}
     step entry next = oneShot $ \ !trie -> oneShot $ \ !count -> oneShot $ \ !slots -> oneShot $ \ !values ->
       case entry of
-        (!key, x)
-          | count < 0 ->
-              let !more = upsert key (fresh x) (revise key x) trie
-               in if count < -1 then next more (count + 1) slots values else anew more
-          | otherwise ->
-              let !at = slotOf key slots
-                  !number = index64 slots (at + 1)
-               in if number /= 0
-                    then case readItem values number of
-                      Box old -> case revise key x old of Box new -> next trie count slots $! writeItem values number new
-                    else case search key trie (fresh x) (revise key x) of
-                      Box new ->
-                        let !filled = fill at key (count + 1) slots
-                            !stored = writeItem values (count + 1) new
-                         in added (count + 1) filled stored
-          where
-            anew more = let !blank = newBytes (32 * 64); !room = newItems 64 unused in next more 0 blank room
-            added total filled stored
-              | total + 1 < itemCount stored = next trie total filled stored
-              | total > 500000 = anew $! absorb trie total filled stored
-              | otherwise = let !wider = widerSlots filled; !room = widerItems stored in next trie total wider room
+        (!key, x) ->
+          let !at = if count < 0 then 0 else slotOf key slots
+              !number = if count < 0 then 0 else index64 slots (at + 1)
+              old | number /= 0, Box y <- readItem values number = Just y
+                  | otherwise = search key trie Nothing Just
+              store new
+                | count < -1 = let !more = insert key new trie in next more (count + 1) slots values
+                | count < 0 || count == 500000 = anew $! insert key new $! absorb trie count slots values
+                | otherwise =
+                    let !filled = if number /= 0 then slots else add at key (count + 1) slots
+                        !stored = put values (if number /= 0 then number else count + 1) new
+                     in next trie (count + fromEnum (number == 0)) filled stored
+              anew more = let !blank = newBytes 2048; !room = newItems 64 unused in next more 0 blank room
+           in case maybe (fresh x) (revise key x) old of Box new -> store new
+
+-- | Fills a slot, and keeps the table under half full.
+add :: Int -> Int -> Int -> Bytes -> Bytes
+{-# NOINLINE add #-}
+add !at !key !number !slots =
+  let !filled = fill at key number slots in if 32 * number < bytesLength filled then filled else widerSlots filled
 
 -- | The first word of the slot that has a key, or would.
 slotOf :: Int -> Bytes -> Int
-{-# INLINE slotOf #-}
-slotOf key slots = go (shiftRightUnsigned (mixed (mixed key)) 8)
+{-# NOINLINE slotOf #-}
+slotOf !key !slots = go (shiftRightUnsigned (mixed (mixed key)) 8)
   where
     mixed word = let !product' = word * 0x2545F4914F6CDD1D in xorInt product' (shiftRightUnsigned product' 32)
     go !place =
@@ -64,7 +62,6 @@ usedSlots :: Bytes -> [Int]
 usedSlots slots = [2 * i | i <- [0 .. shiftRight (bytesLength slots) 4 - 1], index64 slots (2 * i + 1) /= 0]
 
 widerSlots :: Bytes -> Bytes
-{-# NOINLINE widerSlots #-}
 widerSlots !slots = let !blank = newBytes (2 * bytesLength slots) in List.foldl' move blank (usedSlots slots)
   where
     move wider at = let !key = index64 slots at; !to = slotOf key wider in fill to key (index64 slots (at + 1)) wider
@@ -73,6 +70,16 @@ absorb :: IntMap a -> Int -> Bytes -> Items a -> IntMap a
 {-# NOINLINE absorb #-}
 absorb !trie !count !slots !values
   | count <= 0 = trie
-  | otherwise = fromEntries entry (IntSet.toAscList (IntSet.fromKeys (map (index64 slots) (usedSlots slots)))) `union` trie
+  | otherwise = (go $! List.foldl' (flip (:)) [] (usedSlots slots)) `union` trie
   where
-    entry !key = case readItem values (index64 slots (slotOf key slots + 1)) of Box x -> (key, x)
+    go [] = Tip
+    go [at] | Box x <- readItem values (index64 slots (at + 1)) = Leaf (index64 slots at) x
+    go pile@(first : _) =
+      let !key = index64 slots first
+          !shift = splitShift 0 (List.foldl' (\bits at -> orInt bits (xorInt key (index64 slots at))) 0 pile)
+          !blank = newItems (bitOf digitBits) []
+          deal !digits !piles (at : rest) | !digit <- digitAt shift (index64 slots at), Box others <- readItem piles digit =
+            let !more = writeItem piles digit (at : others) in deal (orInt digits (bitOf digit)) more rest
+          deal digits piles _ =
+            assemble (baseAt shift key) shift digits (\digit -> case readItem piles digit of Box inner -> go inner)
+       in deal 0 blank pile
