@@ -243,12 +243,17 @@ takeWhile :: (a -> Bool) -> [a] -> [a]
 {-# INLINE takeWhile #-}
 takeWhile keep xs = build (\cons nil -> foldr (\x rest -> if keep x then cons x rest else nil) nil xs)
 
-dropWhile :: (a -> Bool) -> [a] -> [a]
+-- | It mentions the second version only so that src/core/fuse_drop_while.cc finds that in the program.
+dropWhile, dropWhileFusing :: (a -> Bool) -> [a] -> [a]
 {-# INLINE dropWhile #-}
-dropWhile skip list = go list
+{-# INLINE dropWhileFusing #-}
+dropWhile skip list = const (go list) dropWhileFusing
   where
     go (x : xs) | skip x = go xs
     go xs = xs
+dropWhileFusing skip xs = build $ \cons nil ->
+  let step x next = oneShot (\ !skipping -> if skipping && skip x then next True else cons x (next False))
+   in foldr step (\ !_ -> nil) xs True
 
 span, break :: (a -> Bool) -> [a] -> ([a], [a])
 {-# INLINE span #-}

@@ -101,11 +101,16 @@ INSTANTIATE_TEST_SUITE_P(
         "* a + b) [(n, 1), (2, n), (n, n)])",
         "f n = fromEnum (and [any (== x) [1 .. n] | x <- [2 .. n * n]])",
         "f n = uncurry (+) (foldl' (\\(a, b) x -> a `seq` b `seq` (a + x, b * x)) (0, 1) [1 .. n])",
-        "f n = sum [a * b | (a, b) <- [(1, n), (n, 2)]]",
+        "f n = sum (dropWhile (< n) (map (* 3) [1 .. n]))", "f n = sum [a * b | (a, b) <- [(1, n), (n, 2)]]",
         "f n = length (do { x <- [1 .. n]; guard (x > 3); Just y <- [mfilter odd (Just x)]; return y })",
         "f n = if n < 2 then n else f (n - 1) + f (n - 2)",
         "f n = go (+ 1) n where go g k = if k <= 0 then 0 else g (go g (k - 1))",
         "f n = sum (evens n) + sum (evens (n + 9)) where evens k = [x | x <- [1 .. k], even x]"));
+
+TEST(Optimise, DropWhileSharesTheRestOfAStoredList) {
+  const Subject subject("f :: [Int] -> [Int]\nf xs = dropWhile (< 9) xs", "f [n .. 99]");
+  EXPECT_EQ(subject.allocations(), 0U) << subject.text();
+}
 
 TEST(Optimise, OnlyTheParallelSideOfACutOffMakesThunks) {
   const Subject subject(R"(f :: Int -> Int
