@@ -1,15 +1,32 @@
-# Three small gains on one core
+# Small gains on one core
 
-**Status:** not in use. They were built on [15f77c30](split-choices.md), which was reverted, and are in the history only.
+**Status:** in use, but for the rows that say otherwise.
 
-**Problem.** Lazuli takes about three times as long as C++ on tree searches. Profiles showed lists that do not fuse, thunks that only the parallel side of a cut-off needs, and cache misses in allocation.
+**Problem.** Lazuli took about three times as long as C++ on tree searches. Profiles showed lists that do not fuse, thunks that only the parallel side of a cut-off needs, short sorts, and paths of maps that are copied for nothing.
 
-Ratios are processor time after over before, on one thread, at small sizes, on a crowded machine. None was timed on several threads, or on programs that it was not made for.
+Ratios are processor time after over before, for each change by itself. Both builds ran at once on one core of a crowded machine. Equal builds mostly agreed within 1%, but runs under a second can be off by a tenth or more.
+The means are of 19 blind programs, whose profiles I had read, of 38 from `bench/seen` and `bench/searches`, and of 41 from `bench/ordinary`. Three of the 38 ended at once, since I gave them bad arguments.
 
-| Commit | Change | Ratio |
+| Change | Means | Most moved |
 | --- | --- | --- |
-| b2074ce2 | `dropWhile` fuses with a list that is made for it alone. It needs a part of 15f77c30 | `chains` 0.45 |
-| 3f9bb2ca | Each side of a cut-off gets its own bindings | `apollonian` 0.75, `graceful` 0.77, and 15 others about 0.98 |
-| 1f0e1dba | Prefetch ahead of the allocation pointer | 0.96 with nurseries of 16 MiB and 1.005 with small ones, in one run each |
+| Each side of a cut-off gets its own bindings (bc1474a8) | 0.98, 0.98, 1.00 | `apollonian` 0.66, `graceful` 0.83 |
+| Prefetching 2 KiB ahead of the allocation pointer (f4f180f5). Removed again | 0.99, 1.02, 0.99 | No gain on 32 threads either, once they had [edens](edens.md) |
+| `dropWhile` fuses with a list that is written as its argument | Only two programs change | `chains` 0.39, `folding` 0.98 |
+| Up to 64 machine words are sorted by insertion (8c4a2875) | 0.97, 1.00, 1.00, with the next row | `bisection` 0.71, `containers` 0.80, `qap` 0.80 |
+| `IntSet.insert` copies nothing if the recursion finds the key. Not committed | | `countdown` 0.84 to 0.91, `snakes` 1.07 |
+| `IntSet.insert` first asks `member` (450ea032) | | `countdown` 0.54, `Tour` 0.73, `snakes` 0.88 |
+| Bulk builders work on a draft, all inlined (cfc2b792) | 0.99, 0.99, 0.98 | `homometric` 0.88 to 0.95, `crossings` 0.91, `folding` 1.11 |
+| The same, with the work in functions of its own | Not timed on all | `homometric` 0.90, `crossings` 0.96, `Life` 0.97 |
+| `IntMap.unionsWith` merges 64 maps at a time. Not committed | 1.00, 0.99, 1.00 | `meanders` 0.95 |
 
-The programs' tests passed with all three. The last two should apply by themselves, which was not tried.
+**Sorting.** The first element of two or more words depends on them all, so sorting at once changes no laziness. A list of one is left alone, which is what an earlier prototype got wrong. A longer list keeps the lazy
+tournament, so `head (sort xs)` stays linear. `sortBy` cannot know its order, and is unchanged.
+
+**Drafts.** A prototype wrote into the constructors of the unfinished tree. But spilling counts on constructors that never change, so a draft is flat arrays that only the stack holds. It ends at 500,000 keys, since those arrays cannot be spilled.
+A `Map`'s draft makes the very rotations of `insert`. An `IntMap` has one shape, so its draft is a hash table.
+
+Inlined at each use, the builders made 41 programs compile in 1.15 of the time at 56b48a26, and the worst in 1.56. With the work in shared functions that is 1.07 and 1.34. `folding` lost because less garbage raised the share that survives, and so its lone nursery grew out of the cache.
+
+**Wrong guess.** I expected drafts to halve the cost of `fromListWith`. They halve its allocation, but on one thread the time goes on cache misses and comparisons, which stay.
+
+**Not built.** Giving `null` its own copy of a list searches twice for the first item, which breaks the rule that a binding's work is done once. Opening an array once for a nest of loops has a bound of 0.98 in the mean.
