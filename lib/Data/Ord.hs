@@ -1,5 +1,5 @@
 -- | Orderings.
-module Data.Ord (Ord (..), Ordering (..), comparing, Down (..)) where
+module Data.Ord (Ord (compare, (<), (<=), (>), (>=), max, min), Ordering (..), comparing, Down (..)) where
 
 import Control.Monad.Fix
 import Data.Bits (Bits, FiniteBits)
