@@ -19,6 +19,9 @@ The means are of 19 blind programs, whose profiles I had read, of 38 from `bench
 | The same, with the work in functions of its own | Not timed on all | `homometric` 0.90, `crossings` 0.96, `Life` 0.97 |
 | `IntMap.unionsWith` merges 64 maps at a time. Not committed | 1.00, 0.99, 1.00 | `meanders` 0.95 |
 
+Together they leave the eight trees of `bench/baselines/compare.py` at 2.7 times C++'s time, by the clock on a crowded machine, against 3.0 on another processor before. The aim of 2.2 is **missed**. `postwords` (5.5) compares linked strings,
+`snakes` (3.7) stores a list for `null`, and `spinglass` (2.9) and `onefactor` (2.8) open their arrays before each short loop.
+
 **Sorting.** The first element of two or more words depends on them all, so sorting at once changes no laziness. A list of one is left alone, which is what an earlier prototype got wrong. A longer list keeps the lazy
 tournament, so `head (sort xs)` stays linear. `sortBy` cannot know its order, and is unchanged.
 
