@@ -139,6 +139,33 @@ TEST(Shares, RoundsThatExchangeDataGoOutUnasked) {
   EXPECT_GT(store::counter(trial.stats(), "rounds_of_shards"), 2);
 }
 
+// A node other than the root that has work, once the root has cut a round into shares.
+std::optional<size_t> holder_of_a_share(Trial& trial) {
+  std::optional<size_t> holder;
+  bool has_cut = false;
+  for (size_t index = 0; index < trial.size(); ++index) {
+    for (const auto& [run, job] : trial.node(index)->node().jobs()) {
+      if (job->evaluation() == nullptr) continue;
+      sched::Scheduler& scheduler = job->evaluation()->scheduler();
+      has_cut = has_cut || scheduler.shares().rounds() > 0;
+      if (index != trial.root() && scheduler.tasks().root() == nullptr && !scheduler.sparks().empty())
+        holder = index;
+    }
+  }
+  return has_cut ? holder : std::nullopt;
+}
+
+TEST(Shares, ThoseOfADeadNodeAreRepaired) {
+  const Program program = workload("cayley", {"9", "3", "12", "16", "1"});
+  Trial trial(program, 4);
+  for (int step = 0; step < 100'000 && !holder_of_a_share(trial); ++step) trial.network().run_for(200us);
+  ASSERT_TRUE(holder_of_a_share(trial));
+  trial.network().crash(trial.address(holder_of_a_share(trial).value()));
+  trial.finish();
+  EXPECT_EQ(trial.answer(), program.evaluate());
+  EXPECT_GT(trial.stats().repairs(), 0);
+}
+
 // A round takes a few round trips' worth of work, and a dozen round trips if it is spread.
 TEST(Scheduling, ShortRoundsLoseLittleByTryingToSpread) {
   const Program program = workload("relay", {"16", "400", "200"});
