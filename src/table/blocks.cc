@@ -6,16 +6,6 @@
 #include "table/packed.h"
 
 namespace lazuli::table {
-namespace {
-
-bool has_no_tails(const Entries& entries) { return entries.shape() == shape_of(0, 0); }
-
-Value make_lasting(heap::Heap& heap, bool may_pack, absl::FunctionRef<void(Allocate)> kernel) {
-  return make_block(heap, Life::kLasting,
-                    [&](Allocate room) { may_pack ? write_packed(kernel, room) : kernel(room); });
-}
-
-}  // namespace
 
 std::span<const Word> words_of(Value bytes) {
   return {bytes.object() + 1, bytes.header().byte_count() / sizeof(Word)};
@@ -82,8 +72,9 @@ Value unite_blocks(heap::Heap& heap, Value blocks, Zone zone, Repeats repeats) {
       (repeats == Repeats::kKeep || runs->front()[kRepeatsWord] == 0))
     return follow(blocks.pointer(0));
   if (pieces.size() != 2 || repeats != Repeats::kKeep) return unite_overlap(heap, overlap, repeats);
-  return make_lasting(heap, std::ranges::all_of(pieces, has_no_tails),
-                      [&](Allocate room) { merge(pieces.first<2>(), room); });
+  // One without tails may be merged again, and lasts only once it has been packed.
+  return make_block(heap, pieces[0].shape() == shape_of(0, 0) ? Life::kUnknown : Life::kLasting,
+                    [&](Allocate room) { merge(pieces.first<2>(), room); });
 }
 
 Value subtract_blocks(heap::Heap& heap, Value blocks, const Peek& peek) {
@@ -105,8 +96,9 @@ Value subtract_blocks(heap::Heap& heap, Value blocks, const Peek& peek) {
     return has_all ? Subtrahend{words, sieve} : Subtrahend{};
   };
   const Entries entries = unpacked(words_of(first));
-  const Value rest = make_lasting(heap, has_no_tails(entries), [&](Allocate room) {
-    subtract(entries, blocks.pointers().size() / 2, other, room);
+  const auto kernel = [&](Allocate room) { subtract(entries, blocks.pointers().size() / 2, other, room); };
+  const Value rest = make_block(heap, Life::kLasting, [&](Allocate room) {
+    entries.shape() == shape_of(0, 0) ? write_packed(kernel, room) : kernel(room);
   });
   return has_all ? rest : refuse(heap, Refusal::kNotHere);
 }

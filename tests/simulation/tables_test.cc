@@ -145,7 +145,7 @@ TEST(Tables, ASlowNodeDoesNotSlowASearch) {
     Cluster cluster(1,
                     {.nodes = nodes,
                      .settings = {.snapshots = {.interval = 1h}, .safe_points_per_run = 20000},
-                     .slice = 500us},
+                     .slice = 5ms},
                     program);
     cluster.submit();
     cluster.run_until_answered(kNever, [&] { return cluster.root().has_value(); });

@@ -208,7 +208,7 @@ std::shared_ptr<const ShardPlan> ShardCourier::find_plan(uint64_t exchange) {
 
 // Targets wait for the letters that are still here.
 void ShardCourier::start(std::span<const Value> thunks, table::Role role, const Rank& rank, uint64_t exchange,
-                         std::shared_ptr<const ShardPlan> plan, Time now) {
+                         const std::shared_ptr<const ShardPlan>& plan, Time now) {
   const bool are_sources = plan && role != table::Role::kTargets;
   if (const std::shared_ptr<const ShardPlan> known = find_plan(exchange);
       plan && (!known || known->edition() < plan->edition())) {

@@ -128,7 +128,7 @@ class ShardCourier : private table::Courier {
   std::shared_ptr<const ShardPlan> find_plan(uint64_t exchange);
 
   void start(std::span<const Value> thunks, table::Role role, const Rank& rank, uint64_t exchange,
-             std::shared_ptr<const ShardPlan> plan, Time now);
+             const std::shared_ptr<const ShardPlan>& plan, Time now);
   std::shared_ptr<const ShardPlan> new_plan(const Round& round, const OpenExchange* earlier);
   std::vector<net::Peer> owners_of(const Round& round, const ShardPlan* plan);
   ByteWriter begin_assign(const net::Peer& to, table::Role role, const Rank& rank, uint64_t exchange,
