@@ -71,3 +71,8 @@ The limit is the bytes that were sent, 17.7 a state, at 390 MB/s. The efficiency
 | 16 to 21 | Nothing | The next level waited for the slowest pairs' spares |
 
 I had guessed that the node's single loop, with its cipher and copies, was the limit. It used under two cores, kernel and tunnels included.
+
+## The third question
+
+Spares are now striped over many partners, and a slow pair holds up no other. Can the 15-puzzle's first 1.16 × 10^11 states be counted, with a machine lost on the way, and where does that time go?
+The last level needs about 1.45 TB, so 96 machines of 32 GB are about the fewest that leave a margin.
