@@ -104,15 +104,12 @@ rawPieces :: FilePath -> IO [ByteString]
 rawPieces path = fmap (chunksFrom fileChunk) (fileChunks path)
 
 putRaw, logRaw :: ByteString -> IO ()
-putRaw text@(Slice _ _ n) = output (go 0 0 0)
+putRaw (Slice bytes offset n) = output (go offset n)
   where
-    go !gathered !bits !i !token
-      | i == n = emitAscii gathered token
-      | byte == 0 = go 0 0 (i + 1) $! emitChar '\0' $! emitAscii gathered token
-      | byte == 255 = go 0 0 (i + 1) $! emitAscii 0xffff $! emitAscii gathered token -- See Lazuli.Files.
-      | bits == 56 = go 0 0 (i + 1) $! emitAscii more token
-      | otherwise = go more (bits + 8) (i + 1) token
-      where
-        byte = byteAt text i
-        more = orInt gathered (shiftLeft byte bits)
+    go !at !left !token
+      | left == bytesLength bytes && left <= piece = emitBytes bytes token
+      | left <= piece = emit at left token
+      | otherwise = go (at + piece) (left - piece) $! emit at piece token
+    emit at count token = let !empty = newBytes count in emitBytes (moveBytes empty 0 bytes at count) token
+    piece = 2048
 logRaw text = case joined [text] of Slice bytes _ _ -> output (emitLog bytes)

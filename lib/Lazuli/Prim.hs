@@ -151,6 +151,7 @@ foreign import prim "Argument" argument :: Int -> Bytes
 foreign import prim "InputChunk" inputChunk :: Int -> Bytes
 foreign import prim "PutChar" emitChar :: Char -> Int -> Int
 foreign import prim "PutAscii" emitAscii :: Int -> Int -> Int
+foreign import prim "PutBytes" emitBytes :: Bytes -> Int -> Int
 foreign import prim "FileNumber" fileNumber :: Bytes -> Int
 foreign import prim "FileChunk" fileChunk :: Int -> Bytes
 foreign import prim "WriteLog" emitLog :: Bytes -> Int -> Int
