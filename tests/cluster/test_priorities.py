@@ -59,6 +59,19 @@ def test_a_quota_fails_a_large_result_and_refuses_more(cluster, program, tmp_pat
     assert len(user.ok("run", source)) > 5_000_000
 
 
+def test_a_quota_counts_lists_of_files(cluster, program, tmp_path):
+    cluster.ok("user", "add", "lister", "--output", tmp_path / "lister.toml")
+    user = Lazuli(LAZULI_CLUSTER=tmp_path / "lister.toml")
+    source = program('main = mapM_ (\\n -> writeFile (replicate 200 \'x\' ++ show n) "") [1 .. 5000]')
+    slow = 'main = print (sum [n `mod` 7 | n <- [1 .. 10 ^ 9 :: Int]]) >> writeFile "x" ""'
+    held = user.submit(program(slow, "Slow.hs"))
+    user.ok("hold", held)
+    user.ok("result", "--wait", user.submit(source))
+    cluster.ok("user", "set", "lister", "--quota=100K")
+    user.ok("release", held)
+    assert "quota" in user.fails(1, "result", "--wait", held)
+
+
 def test_a_held_job_has_no_worker_and_keeps_its_progress(make_cluster, program):
     cluster = make_cluster(1)
     words = [program(STEPS), "--", 1_500_000_000]
