@@ -41,6 +41,8 @@ Seconds for a gigabyte.
 | The hash, and decrypting in place | Loading noise | 5.7 | 2.7 |
 | Twins are encrypted once, and checks are rationed by time | The node's cipher, for writing and loading noise | 1.4 | 0.6 |
 
+With `--snapshot-every 1`, four such nodes took 18.2 s for a `bigheap` of 640 MB that takes 14.4 s with no snapshots. Before, that was 30.7 s and 13.6 s.
+
 New objects still pause for 2.3 s a gigabyte: marking 0.4, encoding 0.4, packing 0.25, two hashes 0.17, Zstandard 0.8, and the rest in fresh pages.
 
 ## Options

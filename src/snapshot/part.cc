@@ -61,6 +61,11 @@ wire::Summary write_part(const Run& run, const Extras& extras, Recollection last
   for (heap.trace(); keep_tasks(run.machine, run.scheduler, heap);) heap.trace();
   // What only recipes reach is not needed while nothing else is missing.
   wire::Summary summary = summarise({run.global_heap.innards(), heap.remotes()}, heap.has_loss());
+  // It may be only the garbage of intact tracts that lacks a value.
+  if (summary.has_gap() && !last.plain.empty()) {
+    last.plain.clear();
+    return write_part(run, extras, last, sink);
+  }
   size_t imports = 0;
   do {
     for (heap.trace(); imports < heap.remotes().size(); heap.trace()) {
