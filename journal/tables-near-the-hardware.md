@@ -66,8 +66,9 @@ All eight copies of a letter together are 7%. Two of them are the kernel's, and 
 | Tallies written as bytes, and gathered by a mask | Samples in packing, for each 100 in the program | About 26 | 14 |
 | A merge is packed only once it is not merged again, and its sieve is made first | Samples in the kernels, likewise | 160 | 143 |
 | Posting again, and lending lost shards on | MB that the global heap moves for one death on 8x1: depth 27 | 2,213 | 155 to 214 |
-| Measured shares | `visited 5 12` with a fourth node of a third of a core, over three nodes | Over 1.25 | 0.93 |
-| | With two more nodes behind 30 ms and 100 Mbit/s, over two nodes | Over 1.25 | 1.25 |
+| Measured shares | `visited 5 12` with a fourth node of a third of a core, over three nodes | Over 1.25, by the case | 0.93; 0.74 |
+| | With two more nodes behind 30 ms and 100 Mbit/s, over two nodes | Likewise | 1.25; 1.33 |
+| | In the simulator, a fourth node of a sixth of the speed. Rounds of under 20 ms are not judged, and give 1.6 | | 1.06 |
 
 ## Wrong guesses
 
@@ -81,6 +82,7 @@ All eight copies of a letter together are 7%. Two of them are the kernel's, and 
 ## What stands in the way
 
 - **`visited` is slower than it was, and far from 1.2 times MPI.** Packing costs a search that merges its runs a tenth to a fifth more on one thread. It merges 161 million entries, and other rules for merging cost no less, by a model of its levels.
+- **Two sites still cost up to a third.** In each run 60 to 100 shards miss their mail within the first 12 s, with no fault. I did not find out why. My guess is that the slow link keeps a letter for over a second, so that a whole exchange is posted again over it.
 - **The maker still lends each shard.** `predict` gives 16 µs a shard, so a level of 8,192 shards costs it about 0.3 s. Such a level takes at least 17 s on 128 machines, and 2 s on 1,000.
   The plan cost more, at 40 kB for each of 1,000 nodes in each round, and is now sent only when it has changed.
   A range of shards cannot be one thunk, since a table's shape must depend on its data alone. Groups of 64 shards by their hashes could, but each group's leader then keeps recipes and leases, and its death repeats the group.
