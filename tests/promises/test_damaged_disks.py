@@ -1,7 +1,7 @@
 """Faults of a replica's machine that need namespaces: a damaged disk that is also full, and a snapshot."""
 
 import pytest
-from test_own_machine import PRINT, script  # noqa: F401
+from test_own_machine import NOISE, script  # noqa: F401
 
 
 @pytest.mark.parametrize("restart", [False, True], ids=["running", "restarted"])
@@ -9,7 +9,7 @@ def test_damage_on_a_full_disk_ends_no_replica(script, restart):  # noqa: F811
     script(f"""
 disks 120m 120m 120m
 lazuli cluster up lab --nodes 1 --node-memory 256M
-lazuli run -q --id big --time-limit 60 {PRINT} -- 8000000 > expected
+lazuli run -q --id big --time-limit 60 {NOISE} -- 8000000 > expected
 disk=lab/data/replica0 log=lab/logs/replica0.log
 fill() {{ cat /dev/zero >> $disk/filler || true; }}
 is_large() {{ [ "$(stat -c %s $disk/store.db)" -gt 8000000 ]; }}

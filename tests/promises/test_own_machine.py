@@ -18,7 +18,7 @@ has_free() { [ "$(free_mb "$1")" -ge "$2" ]; }
 export LAZULI_CLUSTER=$PWD/lab
 echo 'main = getContents >>= print . length' > Length.hs
 """
-PRINT = REPOSITORY / "bench/streams/Print.hs"
+NOISE = REPOSITORY / "tests/promises/Noise.hs"
 
 
 @pytest.fixture
@@ -41,7 +41,7 @@ def test_a_small_disk_keeps_its_reserve_and_gets_everything_back(script):
     script(f"""
 disks 120m 500m 500m
 lazuli cluster up lab --nodes 1
-lazuli run -q {PRINT} -- 130000000 > /dev/null
+lazuli run -q {NOISE} -- 130000000 > /dev/null
 sleep 1
 has_free 0 16
 lazuli cluster down lab && lazuli cluster up lab
@@ -55,7 +55,7 @@ def test_replicas_start_read_and_delete_on_disks_that_something_else_has_filled(
     script(f"""
 disks 150m 150m 150m
 lazuli cluster up lab --nodes 1
-for key in first second; do lazuli run -q --id $key {PRINT} -- 20000000 > expected; done
+for key in first second; do lazuli run -q --id $key {NOISE} -- 20000000 > expected; done
 fill() {{ for r in 0 1 2; do cat /dev/zero >> lab/data/replica$r/filler || true; done; }}
 lazuli cluster down lab
 fill

@@ -43,7 +43,7 @@ def fill_wholly(replica):
 
 def save(lab, *words):
     job = lab.operator.submit("--time-limit=100", *words)
-    lab.operator.ok("result", "--wait", job)
+    assert refused(lab, ["result", "--wait", job]) == []
     return job
 
 
