@@ -13,9 +13,10 @@ import Lazuli.Prim
 
 type Links = Bytes
 
+-- | An array that is being written cannot spill, so it must be small beside the least of nodes.
 mostNodes :: Int
 {-# INLINE mostNodes #-}
-mostNodes = 500000
+mostNodes = 30000
 
 child :: Links -> Int -> Int -> Int
 {-# INLINE child #-}

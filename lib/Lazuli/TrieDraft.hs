@@ -10,7 +10,7 @@ import Lazuli.Base (oneShot)
 import qualified Lazuli.List as List
 import Lazuli.Prim
 import Lazuli.Radix hiding (slotOf)
-import Lazuli.TreeDraft (put, unused)
+import Lazuli.TreeDraft (mostNodes, put, unused)
 import Lazuli.Trie
 
 -- | 'upsert' for each entry. The first few go straight in. A table is emptied before it is too large to be spilled.
@@ -29,7 +29,7 @@ upsertAll fresh revise entries =
                   | otherwise = search key trie Nothing Just
               store new
                 | count < -1 = let !more = insert key new trie in next more (count + 1) slots values
-                | count < 0 || count == 500000 = anew $! insert key new $! absorb trie count slots values
+                | count < 0 || count == mostNodes = anew $! insert key new $! absorb trie count slots values
                 | otherwise =
                     let !filled = if number /= 0 then slots else add at key (count + 1) slots
                         !stored = put values (if number /= 0 then number else count + 1) new

@@ -26,6 +26,16 @@ def test_long_arrays_that_each_fit_are_spilled(make_cluster):
     assert cluster.ok("run", "--time-limit=140", *command) == cluster.ok("eval", *command)
 
 
+@pytest.mark.parametrize("module", ["Map", "IntMap"])
+def test_a_map_spills_while_it_is_built_from_a_list(make_cluster, program, module):
+    main = program(f"""import qualified Data.{module}.Strict as M
+entries = [(if i == 2 then 0 else i, (i, i + 1)) | i <- [1 .. 1500000 :: Int]]
+main = print (M.foldl' (\\s (a, b) -> s + b - a) 0 (M.fromListWith const entries))
+""")
+    cluster = make_cluster(1, "--threads=1", "--node-memory=32M", "--node-disk=1G")
+    assert cluster.ok("run", "--time-limit=100", main) == "1500000\n"
+
+
 @pytest.mark.parametrize("percent, code", [(97, 0), (105, 1)])
 def test_eval_sees_a_short_peak(percent, code):
     cells = (64 << 20) // 24 * percent // 100
