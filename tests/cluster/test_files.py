@@ -1,10 +1,11 @@
 """The files that `main` writes, as parts of its result."""
 
 import json
+import subprocess
 from pathlib import Path
 
 import pytest
-from harness import wait_for
+from harness import REPOSITORY, wait_for
 
 WRITER = r"""import qualified Data.ByteString as B
 import qualified Data.ByteString.Builder as Builder
@@ -41,6 +42,14 @@ def test_files_replace_those_in_out(cluster, program, verb, tmp_path, monkeypatc
     done = cluster.call(verb, program(WRITER), input=b"read\n")
     assert (done.returncode, done.stdout) == (0, OUTPUT), done.stderr
     assert files_in("out") == FILES | {"deep/other": b"other"}
+
+
+def test_every_writer_gives_ghcs_files(lazuli, tmp_path):
+    source = REPOSITORY / "tests/cluster/programs/EveryWriter.hs"
+    (tmp_path / "ghc").mkdir()
+    subprocess.run(["runghc", source], cwd=tmp_path / "ghc", check=True)
+    lazuli.ok("eval", "--output-dir", tmp_path / "out", source)
+    assert len(files_in(tmp_path / "ghc")) == 8 and files_in(tmp_path / "out") == files_in(tmp_path / "ghc")
 
 
 def test_a_saved_jobs_files_are_listed_printed_and_fetched(cluster, program, tmp_path):

@@ -5,7 +5,7 @@ import re
 import pytest
 from conformance import PROBES, rows_of
 from library_manual import MANUAL, exported_names, manual, public_modules
-from programs import Program, find_programs
+from programs import REPOSITORY, Program, find_programs
 
 
 def all_modules(program: Program) -> str:
@@ -20,6 +20,7 @@ def test_manual_is_current() -> None:
 @pytest.mark.parametrize("module", public_modules())
 def test_every_function_is_used_by_a_program(module: str) -> None:
     sources = [all_modules(program) for program in find_programs() if program.follows_ghc]
+    sources.append((REPOSITORY / "tests/cluster/programs/EveryWriter.hs").read_text())
     family = ".".join(module.split(".")[:2])
     imports = re.compile(rf"^import (qualified )?{re.escape(family)}\b", re.MULTILINE)
     text = "\n".join(source for source in sources if module == "Prelude" or imports.search(source))
