@@ -36,11 +36,11 @@ BENCH = Path(__file__).resolve().parent
 WORKLOADS = {
     "tree": ("workloads/sat", "355 1512 1 34", "270 1150 1 24"),
     "minimise": ("workloads/tsp", "22 1", "20 1"),
-    "table": ("tables/regroup", "even 4000000 300", "even 1000000 100"),
-    "levels": ("tables/visited", "5 80", "5 18"),  # It keeps 135 MB for each copy, so it is shorter.
-    "memo": ("memo/ones", "100000 34 100", "100000 34 28"),
-    "heap": ("workloads/bigheap", "67000000 12 1 60", "20000000 12 1 10"),
-    "rounds": ("blind/kemeny", "50 15 1 20", "50 15 1 2"),
+    "table": ("tables/regroup", "even 4000000 200", "even 1000000 70"),
+    "levels": ("tables/visited", "5 80", "5 12"),  # It keeps 135 MB for each copy, so it is shorter.
+    "memo": ("memo/ones", "100000 34 70", "100000 34 24"),
+    "heap": ("workloads/bigheap", "67000000 12 1 40", "20000000 12 1 12"),
+    "rounds": ("blind/kemeny", "50 15 1 10", "50 15 1 2"),
 }
 SCENES = {
     "kill": "a node is killed and replaced, again and again",
@@ -141,7 +141,11 @@ class Site:
         chance = random.Random(f"{options.seed} {main}")
         job = self.ask("submit", f"--time-limit={options.timeout}", main, "--", *args).strip()
         start = time.monotonic()
-        next_fault_s = {"kill": options.every, "notice": options.every, "third": options.third_at}.get(scene, 1e9)
+
+        def gap_s() -> float:
+            return chance.expovariate(1 / options.every) if options.irregular else float(options.every)
+
+        next_fault_s = gap_s() if scene in ("kill", "notice") else options.third_at if scene == "third" else 1e9
         faults = 0
         with subprocess.Popen([options.lazuli, "status", "--wait", self.cluster, job], stdout=subprocess.DEVNULL,
                               stderr=subprocess.DEVNULL) as waiter:
@@ -155,7 +159,7 @@ class Site:
                     self.replace(chance.sample(range(len(self.nodes)), count),
                                  signal.SIGTERM if scene == "notice" else signal.SIGKILL)
                     faults += 1
-                    next_fault_s += 1e9 if scene == "third" else options.every
+                    next_fault_s += 1e9 if scene == "third" else gap_s()
                 self.wipe_dead_disks()
                 time.sleep(POLL_S)
         seconds = time.monotonic() - start
@@ -180,7 +184,7 @@ def measure(options: argparse.Namespace, places: "queue.Queue[list[int]]", workl
             site.stop()
             places.put(cores)
     counters = " ".join(f"{key}={run.stats.get(key, 0):.4g}" for key in
-                        ("rollbacks", "restarts", "repairs", "snapshots", "snapshot_seconds", "peak_live_bytes"))
+                        ("rollbacks", "restarts", "peak_live_bytes"))
     print(f"{name} {scene}: {run.seconds:.1f} s, {run.faults} faults, {counters}", flush=True)
     return run
 
@@ -206,6 +210,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--short", action="store_true", help="jobs of 20 s on four nodes, with a fault every 2 s")
     parser.add_argument("--nodes", type=int, help="8, or 4 with --short")
     parser.add_argument("--every", type=float, metavar="SECONDS", help="15, or 2 with --short")
+    parser.add_argument("--irregular", action="store_true", help="faults come at random, so far apart in the mean")
     parser.add_argument("--third-at", type=float, metavar="SECONDS", help=f"{THIRD_AT_S}, or 10 with --short")
     parser.add_argument("--patience", type=float, metavar="TIMES", help="2, or 4 with --short")
     parser.add_argument("--own-disks", action="store_true", help="give the nodes no shared folder for snapshots")

@@ -247,6 +247,7 @@ void Job::on_notice(wire::Notice& notice, Time now) {
     }
     case wire::Notice::kOutput:
     case wire::Notice::kHasSpare:
+    case wire::Notice::kLull:
     case wire::Notice::BODY_NOT_SET:
       break;
   }

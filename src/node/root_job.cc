@@ -159,6 +159,12 @@ Time RootJob::direct_snapshots(Time now) {
     on_ending({Ending::Kind::kLost, "nodes whose workers had died could join only a new run"}, now);
     return now;
   }
+  if (director_.take_wish_for_lull()) {
+    wire::Order wish;
+    wish.mutable_await_lull();
+    order(wish, now);
+    return now;
+  }
   if (!director_.take_news()) return next;
   if (director_.is_restored() && !tree().has_spread()) {
     tree().spread(now);
@@ -259,6 +265,7 @@ void RootJob::on_limit(const std::string& message, Time now) {
 
 void RootJob::on_notice(wire::Notice& notice, Time now) {
   if (notice.has_has_spare()) return spread(now);
+  if (notice.has_lull()) return director_.on_lull();
   if (!notice.has_output()) return Job::on_notice(notice, now);
   if (!is_running()) return;
   untaken_bytes_ += notice.output().size();

@@ -85,6 +85,9 @@ Duration longest_snapshot_interval(Duration asked, const SnapshotCost& last) {
   return std::max(longest, last.evaluators + longest / 4);
 }
 
+// The least fits well into a notice.
+Duration patience_for_lull(Duration interval) { return std::max<Duration>(2s, 8 * interval); }
+
 Duration lead_before_loss(const SnapshotCost& last, uint64_t heap_bytes) {
   constexpr Duration kLeastMargin = 100ms;
   const Duration storing = last.elapsed - std::min(last.elapsed, last.evaluators);
@@ -97,7 +100,8 @@ Duration restore_time(uint64_t heap_bytes, size_t threads) {
 }
 
 Duration wait_for_successors(uint64_t excess_bytes, size_t threads) {
-  return loading_time(excess_bytes, threads);
+  constexpr uint64_t kNegligibleBytes = uint64_t{1} << 20;
+  return excess_bytes < kNegligibleBytes ? Duration{} : restore_time(excess_bytes, threads);
 }
 
 Duration parting_patience(Duration work, Duration unsaved, const SnapshotCost& last, uint64_t heap_bytes) {

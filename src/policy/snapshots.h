@@ -63,6 +63,8 @@ Duration snapshot_interval(Duration age, const SnapshotCost& last, uint64_t heap
                            const LossRecord& losses = {});
 // Whatever they cost. `asked` is the job's own limit, or 0.
 Duration longest_snapshot_interval(Duration asked, const SnapshotCost& last);
+// For how long a cut that is due after this interval waits for a table's exchange to end.
+Duration patience_for_lull(Duration interval);
 // How long before an expected loss a cut must begin, so as to be committed by then.
 Duration lead_before_loss(const SnapshotCost& last, uint64_t heap_bytes);
 // From the end of one run until the next evaluates, if it goes back to a snapshot with such a largest part.
@@ -101,7 +103,7 @@ struct Placement {
   Duration wait{};            // For more nodes to join, after the last one has.
   uint64_t excess_bytes = 0;  // What the fullest host loads beyond the largest part.
 };
-// A lost node may be replaced at once. A restore waits for that for as long as the excess would take to load.
+// A lost node may be replaced at once. A restore waits for that for as long as one of the excess would take.
 Duration wait_for_successors(uint64_t excess_bytes, size_t threads);
 // Other things being equal, a part goes to its node in `homes`, if that is one. Nodes can spill what none has
 // room for, up to their `disk_bytes`, if those are given. It waits for no more nodes once they have the

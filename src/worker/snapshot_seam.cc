@@ -18,7 +18,21 @@ void SnapshotSeam::on_peer_lost(const net::Peer& peer, Time now) {
 }
 
 void SnapshotSeam::on_order(const snapshot::wire::Order& order, Time now) {
-  if (participant_) participant_->on_order(order, now);
+  if (!participant_) return;
+  participant_->on_order(order, now);
+  if (order.has_cut()) evaluation_->courier_.end_lull();
+}
+
+void SnapshotSeam::await_lull() { evaluation_->courier_.lull().await(); }
+
+Time SnapshotSeam::serve(Time now) {
+  if (!participant_) return kNever;
+  if (evaluation_->courier_.lull().take_news()) {
+    wire::Notice notice;
+    notice.mutable_lull();
+    node_.tell(std::move(notice));
+  }
+  return participant_->serve(now);
 }
 
 void SnapshotSeam::send(const net::Peer& to, net::Channel channel, std::string bytes,

@@ -29,7 +29,8 @@ class SnapshotSeam : public Seam, private snapshot::Participant::Host {
   }
   void on_peer_lost(const net::Peer& peer, Time now);
   void on_order(const snapshot::wire::Order& order, Time now);
-  Time serve(Time now) { return participant_ ? participant_->serve(now) : kNever; }
+  void await_lull();
+  Time serve(Time now);
 
   [[nodiscard]] net::Peer self() const override { return node_.self(); }
   void send(const net::Peer& to, net::Channel channel, std::string bytes, net::Priority priority) override;

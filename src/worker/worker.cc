@@ -130,6 +130,8 @@ void Worker::on_order(const wire::Order& order, Time now) {
       return evaluation_->drain();
     case wire::Order::kSnapshot:
       return snapshots_.on_order(order.snapshot(), now);
+    case wire::Order::kAwaitLull:
+      return snapshots_.await_lull();
     case wire::Order::kStop:
       return stop();
     case wire::Order::kStart:

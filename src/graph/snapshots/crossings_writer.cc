@@ -4,6 +4,7 @@
 #include "graph/names/tables.h"
 #include "graph/snapshots/crossings.h"
 #include "graph/snapshots/crossings_format.h"
+#include "table/courier.h"
 
 namespace lazuli::graph {
 
@@ -75,8 +76,9 @@ Value CrossingsWriter::replace(Value remote) const {
       if (home != kSelf && home != kNoPeer && !tables.links.is_suspected(home)) return remote;
       return local_value(heap_.regions, remote).value_or(remote);
     }
+    // A maker then asks for its owners again. To any other wait this is as good as any value.
     case RemoteKind::TableWait:
-      return {};
+      return table::kNotYet;
     case RemoteKind::FindingWait:
       return follow(remote.pointer(0));
     // The heap's writer saves what these two stand for.

@@ -448,11 +448,24 @@ Time Director::next_cut(Time now) const {
             : policy::snapshot_interval(age, cost_, fullest_bytes_, departures_.record(now));
   const Time usual = std::max(earliest_cut_, cut_at_ + interval * back_off_);
   const Time due = departures_.earliest_cut(least ? usual : std::min(usual, last_chance()));
+  return std::min(due, latest_cut());
+}
+
+Time Director::latest_cut() const {
   const Duration asked = bounded_duration(spec_.limits().snapshot_seconds());
-  if (least && asked == Duration{}) return due;
+  if (context_.settings.snapshots.interval && asked == Duration{}) return kNever;
   // The time counts from the last that was committed, unless they keep failing.
   const Time since = fruitless_cuts_ <= kMostUnexplainedCuts ? committed_cut_at_ : cut_at_;
-  return std::min(due, since + policy::longest_snapshot_interval(asked, cost_));
+  return since + policy::longest_snapshot_interval(asked, cost_);
+}
+
+Time Director::end_of_wait_for_lull() const {
+  if (has_lull_ || next_epoch() == parting_epoch_) return lull_awaited_since_;
+  const Duration patience =
+      policy::patience_for_lull(gathering_.is_cut_wanted() ? Duration{} : lull_awaited_since_ - cut_at_);
+  // A test's own interval should still meet open exchanges.
+  const Duration most = context_.settings.snapshots.interval.value_or(patience);
+  return std::min(lull_awaited_since_ + std::min(patience, most), latest_cut());
 }
 
 // For a cut to be committed before the next loss, if that is worth its cost.
@@ -460,14 +473,21 @@ Time Director::last_chance() const {
   const Time loss = departures_.next_loss();
   if (loss == kNever || !obstacle_.empty()) return kNever;
   const policy::SnapshotCost& known = cost_.spent ? cost_ : first_cost_;
-  const Time cut = loss - policy::lead_before_loss(known, fullest_bytes_);
+  const Time cut = loss - policy::lead_before_loss(known, fullest_bytes_) - last_wait_for_lull_;
   return cut - rested_since_ >= known.evaluators && cut > cut_at_ + cost_.elapsed ? cut : kNever;
 }
 
 Time Director::rest(Time now) {
   const Time due =
       gathering_.is_cut_wanted() ? std::min(next_cut(now), cut_at_ + kLeastWantedInterval) : next_cut(now);
-  if (now < due) return due;
+  if (lull_awaited_since_ == kNever) {
+    if (now < due) return due;
+    lull_awaited_since_ = now;
+    has_lull_ = false;
+    wishes_lull_ = now < end_of_wait_for_lull();
+  }
+  if (const Time end = end_of_wait_for_lull(); now < end) return end;
+  last_wait_for_lull_ = now - std::exchange(lull_awaited_since_, kNever);
   state_ = State::kCutting;
   cut_at_ = now;
   spdlog::debug("a cut begins, after {:.2f} s of work", seconds(work_so_far(now)));

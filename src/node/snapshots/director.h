@@ -47,6 +47,10 @@ class Director {
   // Whether the other nodes should hear at once of what the tree's cut has become.
   bool take_news() { return std::exchange(has_news_, false); }
 
+  // Whether the worker should be asked for one. See Note [Lulls].
+  bool take_wish_for_lull() { return std::exchange(wishes_lull_, false); }
+  void on_lull() { has_lull_ = true; }
+
   void on_counted(const store::Stats& own, const store::Stats& all, Time now);
 
   // For a job that is about to stop. It is 0 if a last snapshot is not worth waiting for, or has been taken.
@@ -118,7 +122,9 @@ class Director {
   void on_committed(Time now);
   void end_cut(std::string obstacle, Time now);
   [[nodiscard]] Time next_cut(Time now) const;
+  [[nodiscard]] Time latest_cut() const;
   [[nodiscard]] Time last_chance() const;
+  [[nodiscard]] Time end_of_wait_for_lull() const;
 
   // These are in director_losses.cc.
   void hear_departures(Time now);
@@ -178,6 +184,10 @@ class Director {
   Time cut_at_;
   Time rested_since_;
   Time earliest_cut_;
+  Time lull_awaited_since_ = kNever;
+  Duration last_wait_for_lull_{};
+  bool wishes_lull_ = false;
+  bool has_lull_ = false;
   int back_off_ = 1;
   uint64_t fullest_bytes_ = 0;
   Duration patience_;

@@ -73,6 +73,7 @@ Rank ShardCourier::rank_of_caller() {
 // A task that waits here looks stalled, and its node starts another spark. So one that need not ask does not.
 Value ShardCourier::place(Value thunks, uint64_t exchange, table::Role role) {
   if (!may_spread()) return {};
+  if (role == table::Role::kGuess && lull_.is_awaited()) return table::kNotYet;
   const bool are_targets = role == table::Role::kTargets;
   const bool has_plan = role == table::Role::kAgain || (are_targets && find_plan(exchange));
   const TaskRecord* task = scheduler_.tasks().held();
@@ -310,7 +311,7 @@ void ShardCourier::step(Time now) {
   has_news_ = false;
   next_step_ = kNever;
   for (const uint64_t exchange : std::exchange(closed_, {})) end(exchange, now);
-  if (!rounds_.empty()) {
+  if (!rounds_.empty() && !lull_.is_reached()) {
     wants_roster_ = !owners_.has_roster();
     if (const Time until = owners_.call(now); until > now) {
       next_step_ = until;
@@ -399,6 +400,8 @@ void ShardCourier::begin(const Round& round, Time now) {
     exchanges_.at(round.exchange)->shards = all.size();
     exchanges_.at(round.exchange)->deliveries.resize(plan->nodes().size());
   }
+  if (plan && (round.spark_age == Duration::max() || round.role == table::Role::kAgain))
+    lull_.on_opened(round.exchange);
   spdlog::trace("round at {:.6f}: exchange {:x}, {} shards, {} here",
                 seconds(clock_.read({}).time_since_epoch()), round.exchange, all.size(), own.size());
   ++counters_.rounds;
@@ -422,6 +425,7 @@ void ShardCourier::on_share(const net::Peer& from, ByteReader& in) {
 }
 
 void ShardCourier::end(uint64_t exchange, Time now) {
+  lull_.on_closed(exchange);
   const std::shared_ptr<const OpenExchange> open = find(exchange);
   if (!open) return;
   exchanges_.erase(exchange);

@@ -26,6 +26,7 @@
 #include "sched/scheduler.h"
 #include "sched/shards/known_plans.h"
 #include "sched/shards/letters.h"
+#include "sched/shards/lull.h"
 #include "sched/shards/shard_owners.h"
 #include "sched/shards/shard_plan.h"
 #include "sched/shards/shard_spares.h"
@@ -63,6 +64,13 @@ class ShardCourier : private table::Courier {
   // When step() should next be called, with the evaluators stopped.
   [[nodiscard]] Time due() const { return has_news_ || spares_.has_news() ? Time{} : next_step_; }
   void step(Time now);
+
+  // See Note [Lulls].
+  Lull& lull() { return lull_; }
+  void end_lull() {
+    if (lull_.is_reached()) has_news_ = true;
+    lull_.end();
+  }
 
   [[nodiscard]] const Counters& counters() const { return counters_; }
   [[nodiscard]] uint64_t spares_recalled() const { return spares_.recalled(); }
@@ -170,6 +178,7 @@ class ShardCourier : private table::Courier {
   ShardOwners owners_{self_, links_, machine_.evaluators(), machine_.heap().limit_bytes()};
   KnownPlans known_plans_;
   bool wants_roster_ = false;
+  Lull lull_;
   ShardTasks tasks_{machine_, scheduler_.tasks(), heap_, links_, self_};
   Time next_step_ = kNever;
   Time next_letters_ = kNever;
