@@ -34,7 +34,7 @@ from contenders import Failure, call
 BENCH = Path(__file__).resolve().parent
 # The program, its arguments for about two minutes on eight nodes, and those for about 20 s on four.
 WORKLOADS = {
-    "tree": ("workloads/sat", "355 1512 1 34", "270 1150 1 24"),
+    "tree": ("workloads/sat", "337 1436 1 30", "270 1150 1 24"),
     "minimise": ("workloads/tsp", "22 1", "20 1"),
     "table": ("tables/regroup", "even 4000000 200", "even 1000000 70"),
     "levels": ("tables/visited", "5 80", "5 12"),  # It keeps 135 MB for each copy, so it is shorter.
@@ -184,7 +184,7 @@ def measure(options: argparse.Namespace, places: "queue.Queue[list[int]]", workl
             site.stop()
             places.put(cores)
     counters = " ".join(f"{key}={run.stats.get(key, 0):.4g}" for key in
-                        ("rollbacks", "restarts", "peak_live_bytes"))
+                        ("rollbacks", "restarts", "cpu_seconds", "peak_live_bytes"))
     print(f"{name} {scene}: {run.seconds:.1f} s, {run.faults} faults, {counters}", flush=True)
     return run
 

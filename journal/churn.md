@@ -51,13 +51,44 @@ These are single runs on four cores of a machine with a load of over 100, so rat
 | `levels`, four of six nodes drained, over a run on two | Unfinished at 1.8 | 1.32 | The hand-over alone |
 | A spilling job, from its root's exit until it works again | Often 30 s | 1.5 s, at the last of 12, and none over 10 s | Not waiting for more room than wrote the snapshot |
 
+## A fault every 2 s
+
+With those rules alone, a table, a large heap and a search in rounds had not ended at four times their clean time. We merged the nodes' debug logs of each such run,
+and found these causes. The figures are single runs on four one-thread nodes, on a machine with a load of 40 to 80, as time over the clean run.
+
+| Cause | How it showed | Change | Effect |
+| --- | --- | --- | --- |
+| A repair in a job's first seconds never ended | From 2 s on every snapshot of `kemeny` was doubtful, so the price of going back was always all of the work, and the job ran on its root | A node that keeps values has a stake of at least 15 s. A repair that still finds losses after the price is given up | No run is trapped. By itself, `kemeny` was still over 3 |
+| The restore came 20 ms before the successor | `bigheap` had two parts on one node and none on the new one, so loads and cuts took twice as long | Wait as long as a restore of the excess would take | A load of 0.4 s, not 0.8 |
+| Young's interval ended just after the next loss | Load 0.45 s, interval 1.4 s, cut 0.7 s: nothing was committed | Time one cut to end before the next loss is due | Most runs commit. It helps only if losses are regular |
+| A restored run had forgotten what its thunks cost | After one notice, one node of four did all of `kemeny`'s work for 4 s | Save the samples and the sparks' times | A notice every 4 s: 1.44 to 1.23 |
+| Hosts ran before the parts were joined | Every spark became a task that waited, and could no longer be stolen | Hold the tasks until then, and save their kinds | `kemeny` 2.43 to 2.27, which is within the noise |
+| A cut in the middle of an exchange | A round of 0.35 s took over 2 s after a restore. Once sources could post again, one exchange still lasted for five runs | Cut between two exchanges | `regroup` from over 3.2 to 2.48 |
+| Memo tables were not saved | In the simulator, four deaths cost 1.63 once they sent the job back | Save the entries that each node has looked up | See below |
+
+[Cheaper cuts and loads](blobs.md) came at the same time. With them `bigheap` went from over 3 to 2.56.
+
+We considered saving all memo entries, each by the node that made it. A restore would then file every entry on every node, at about 50 ns each, though
+most of those of `ones` are never used again. That was not built.
+
+## A node that keeps pausing
+
+| Option | Result |
+| --- | --- |
+| Take it back at once, as before | `kemeny` took 1.8 to over 2.6 times as long as without it |
+| The job does without it for 20 s, and twice as long each time | Chosen: 1.46, for a job of 15 s, all of it from the first pause |
+| Give it only small, independent sparks | Not built. It could gain one node's share, and needs every kind of loan to know of it |
+| The node keeps out of the cluster by itself | Not built. A pause of all machines at once would then idle them all |
+
 ## Wrong guesses
 
 - Tables have spares, so we expected their repairs to beat a rollback. They did not. A rollback still costs a table up to two rounds, since mail is not saved.
   In the simulator a notice cost 0.6 s while the targets of a round of 4.1 s ran, and 7.5 s while its sources did. So the 1.16 above is luck: a later build gave 1.28, which misses the target of 1.25.
-  Saving the mail, or cutting between two rounds, would mend that.
-- We forgot that snapshots leave out memo tables. A death loses one node's entries, and a rollback loses all. They now count towards the price, at a guess of 1 ms each.
-  Saving them would be better.
+  Cutting between two rounds has mended that.
+- We forgot that snapshots leave out memo tables. A death loses one node's entries, and a rollback loses all. We first counted them towards the price, at a guess of 1 ms each,
+  and now save those that are in use.
 - We thought that a leaving node would copy its part to a node that stays, since leavers are no members. When four left at once, they chose each other.
   Now a leaver says so when it keeps a copy, and another partner is asked too.
+- We took the stake for an upper bound on a repair. It bounds the work, but not the time, since few nodes have the recipes.
+- We dropped the cut between exchanges once sources could post again, as it seemed to gain only half a round. But a run that lasts two rounds is then cut in mid-exchange again.
 - Two silent deaths at one moment can cost two rollbacks. The first restore chooses a host whose silence nobody has noticed yet.

@@ -302,6 +302,16 @@ OpenEntry* Service::open_entry(uint64_t table, Digest key) {
   return found == nullptr ? nullptr : entry_at({found->entries, key});
 }
 
+std::vector<const MemoTable*> Service::tables() const {
+  std::vector<const MemoTable*> all;
+  for (const auto& [number, table] : tables_) all.push_back(table.get());
+  return all;
+}
+
+void Service::restore(Value name, std::string_view batch) {
+  table_named(name)->entries.file(batch, {}, WriteOnceTable::Source::kSnapshot);
+}
+
 Service::Counts Service::counts() const {
   Counts counts{.dropped = dropped_};
   for (const Desk& desk : desks_) counts.made += desk.made;

@@ -11,7 +11,7 @@
 //   MemoStore   takes the ticket and the value
 //
 // A key or a value is an Int, or a finished draft of Lazuli.Flat. Any of these calls may find that the table
-// or the mark has gone, as after a restore.
+// or the mark has gone, as on a full node or after a restore.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -74,6 +74,9 @@ class Service : private heap::Roots {
   bool shed();
   void drop_tables();
   [[nodiscard]] Counts counts() const;
+  // These two are for snapshots, and need a pause. The second throws Error on a malformed batch.
+  [[nodiscard]] std::vector<const MemoTable*> tables() const;
+  void restore(Value name, std::string_view batch);
   // For a task from a snapshot. Not while any task runs.
   void note_restored(uint32_t task) { recursions_.note_unseen_calls(task); }
 

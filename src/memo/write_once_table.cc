@@ -104,7 +104,7 @@ WriteOnceTable::Found WriteOnceTable::find(Digest key, bool is_needed) const {
   if (form > kApart) return {.is_marked = form == kMarked};
   const bool is_news = (state & kNews) != 0;
   if (is_news) slot.state &= ~kNews;
-  if (is_needed && (state & kNeeded) == 0) slot.state |= kNeeded;
+  if (const uint8_t flags = kFound | (is_needed ? kNeeded : 0); (state & flags) != flags) slot.state |= flags;
   return {.value = slot.value(form), .is_news = is_news};
 }
 
@@ -139,7 +139,8 @@ void WriteOnceTable::Place::set(uint8_t form, uint64_t word) {
 void WriteOnceTable::Place::set_value(std::string_view value, Source source) {
   if (!this->value().empty()) return;
   if (value.size() > UINT32_MAX) return withdraw();
-  const uint8_t flags = source == Source::kBatch ? kNews : source == Source::kNeededWork ? kNeeded : 0;
+  constexpr std::array<uint8_t, 4> kFlags{0, kNeeded, kNews, kFound};
+  const uint8_t flags = kFlags.at(static_cast<size_t>(source));
   if (flags != kNeeded) shard_->may_have_unneeded = true;
   uint64_t word = 0;
   if (value.size() > sizeof word) return set(kApart | flags, table_.put_apart(*shard_, value));
@@ -239,7 +240,7 @@ uint64_t WriteOnceTable::put_apart(Shard& shard, std::string_view value) {
   return reinterpret_cast<uint64_t>(start);
 }
 
-WriteOnceTable::Filed WriteOnceTable::file(std::string_view batch, Time claimed_until) {
+WriteOnceTable::Filed WriteOnceTable::file(std::string_view batch, Time claimed_until, Source source) {
   // Each change misses the cache, so several are under way at once.
   constexpr size_t kAtOnce = 16;
   struct Pending {
@@ -269,7 +270,7 @@ WriteOnceTable::Filed WriteOnceTable::file(std::string_view batch, Time claimed_
       if (marks_ == Marks::kOwn && (change < kValue || place.mark())) continue;
       if (change == kWithdrawal) place.withdraw();
       if (change == kClaim) place.set_mark(claimed_until.time_since_epoch().count());
-      if (change > kValue) place.set_value(value, Source::kBatch);
+      if (change > kValue) place.set_value(value, source);
     }
   }
   return filed;
@@ -287,6 +288,19 @@ bool WriteOnceTable::copy(Cursor& cursor, size_t bytes, EntryBatch& batch) {
     }
   }
   return false;
+}
+
+void WriteOnceTable::save(bool takes_all, size_t bytes, EntryBatch& batch) const {
+  for (size_t shard = 0; shard < shard_count(); ++shard) {
+    Block* const block = block_for({.low = shard});
+    for (const Slot& slot : block == nullptr ? std::span<Slot>() : block->slots()) {
+      const uint8_t state = slot.state.load(std::memory_order_relaxed);
+      if (!takes_all && (state & kFound) == 0) continue;
+      const std::string_view value = slot.value(state & kFormMask);
+      if (!value.empty() && batch.view().size() + value.size() <= bytes) batch.add(slot.key(), value);
+    }
+    if (batch.view().size() >= bytes) return;
+  }
 }
 
 void WriteOnceTable::tidy() {

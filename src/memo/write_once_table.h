@@ -84,7 +84,7 @@ class WriteOnceTable {
     kClaims,  // Each is the Time at which another node's claim lapses.
     kOwn,     // No batch makes one or replaces one.
   };
-  enum class Source : uint8_t { kSpeculation, kNeededWork, kBatch };
+  enum class Source : uint8_t { kSpeculation, kNeededWork, kBatch, kSnapshot };
   struct Found {
     std::string_view value;  // Empty if there is none. It lasts until the next pause or collection.
     bool is_marked = false;
@@ -130,10 +130,12 @@ class WriteOnceTable {
   Found find(Digest key, bool is_needed = false) const;
   // Applies an EntryBatch, unless the budget is far overspent. Its claims last until the given time. Throws
   // Error on malformed input.
-  Filed file(std::string_view batch, Time claimed_until);
+  Filed file(std::string_view batch, Time claimed_until, Source source = Source::kBatch);
   // Adds values to the batch until that has so many bytes, and returns whether any may be left. It leaves out
   // those that are too long to travel.
   bool copy(Cursor& cursor, size_t bytes, EntryBatch& batch);
+  // Likewise in a pause, and from the start. Unless it `takes_all`, it adds only those that find() has given.
+  void save(bool takes_all, size_t bytes, EntryBatch& batch) const;
   [[nodiscard]] size_t shard_count() const { return shards_ == nullptr ? 1 : kShards; }
   [[nodiscard]] size_t bytes() const { return bytes_; }
 
@@ -153,7 +155,8 @@ class WriteOnceTable {
     kWithdrawn,
     kFormMask = 0x0f,
     kNews = 0x10,
-    kNeeded = 0x20
+    kNeeded = 0x20,
+    kFound = 0x40
   };
 
   // All bytes, so that it has no padding.

@@ -29,13 +29,6 @@ std::optional<Duration> LossRecord::time_between_losses() const {
   return scaled(watched, 1 / (losses - 0.5));
 }
 
-// What an entry costs is not measured, so this is a high guess.
-Duration price_of_memo_entries(double entries, double threads, Duration age_of_run) {
-  constexpr double kSecondsPerEntry = 1e-3;
-  return scaled(1s,
-                std::clamp(kSecondsPerEntry * entries / std::max(threads, 1.0), 0.0, seconds(age_of_run)));
-}
-
 Duration stake_of(Duration reported, Duration work) {
   constexpr Duration kLeastStakeOfValues = 15s;
   return reported < kUnboundedStake ? std::min(reported, work) : std::max(work, kLeastStakeOfValues);

@@ -40,9 +40,6 @@ struct LossRecord {
   [[nodiscard]] std::optional<Duration> time_between_losses() const;
 };
 
-// Snapshots leave out memo tables, so a run that goes back may have to make these entries again.
-Duration price_of_memo_entries(double entries, double threads, Duration age_of_run);
-
 // `price` is what going back would cost. It counts for more after each futile run, so that a job whose nodes
 // go faster than it can save gets on by repairs.
 bool should_go_back(Duration stake, Duration price, uint32_t futile_runs);

@@ -1,7 +1,6 @@
 // What the deaths and notices of nodes other than the root cost a job, in virtual time.
 #include <gmock/gmock.h>
 
-#include "simulation/known_bug.h"
 #include "simulation/repairs_only.h"
 #include "simulation/snapshot_site.h"
 #include "simulation/targets.h"
@@ -104,6 +103,28 @@ INSTANTIATE_TEST_SUITE_P(
         Case{"LazyHeap", "bench/workloads/bigheap/Main.hs", {"10000", "6", "1", "5"}, 10ms, 1.5, 1.25}),
     [](const auto& info) { return info.param.name; });
 
+// It takes minutes, so it is run by hand. Each of 1,000 machines is replaced daily.
+TEST(Deaths, DISABLED_OfOneInAThousandNodesEvery86SecondsAddUnderATenth) {
+  constexpr size_t kNodes = 1000;
+  const Program program = workload("sat", {"270", "1150", "1", "30"});
+  const auto run = [&](Duration gap) {
+    Trial trial(program, kNodes, 100ms);
+    int deaths = 0;
+    for (; !trial.run_until_answered(trial.network().now() + gap); ++deaths) {
+      kill(trial, deaths == 1 ? trial.root().value() : other_node(trial));
+      trial.start_node(trial.size());
+    }
+    const double time = seconds(trial.finish());
+    fmt::print("{:.1f} s, with {} deaths and {} rollbacks\n", time, deaths, rollbacks(trial));
+    std::fflush(stdout);
+    return std::pair(time, trial.answer());
+  };
+  const auto [clean, answer] = run(24h);
+  const auto [time, answer_with_deaths] = run(86s);
+  EXPECT_EQ(answer_with_deaths, answer);
+  EXPECT_LT(time, 1.1 * clean);
+}
+
 TEST(Deaths, OfANodeWithOnlyShortSparksAreRepaired) {
   const Program program = hoards(1, 400, 1, 20'000);
   Trial trial(program, 4, 1ms);
@@ -186,12 +207,11 @@ TEST(Pauses, ANodeThatHadOnlyOneWorksAgain) {
   EXPECT_EQ(trial.stats().nodes_used(), 4);
 }
 
-// Snapshots leave out mail, so the round is repeated.
 TEST(Notices, InTheMiddleOfATablesRoundCostLessThanThatRound) {
   const Program program = program_at("bench/tables/regroup/Main.hs", {"even", "20000", "5"});
   const double clean = seconds_with(program, 10ms, Way::kNotice, {}, 0);
   const double added = seconds_with(program, 10ms, Way::kNotice, 14s, 1) - clean;
-  KNOWN_BUG(EXPECT_LT(added, clean / 5), "added");
+  EXPECT_LT(added, clean / 5);
 }
 
 TEST(Notices, OfMostNodesAtOnceNeedNoneOfTheirDisks) {

@@ -411,7 +411,7 @@ void Director::announce(uint32_t epoch) {
 void Director::on_counted(const store::Stats& own, const store::Stats& all, Time now) {
   fullest_bytes_ =
       std::max(fullest_bytes_, static_cast<uint64_t>(store::counter(all, "max_node_live_bytes")));
-  note_counters(all, now);
+  note_counters(all);
   const auto use_in = [](const store::Stats& stats) {
     return policy::SlowRoot::Use{store::counter(stats, "core_seconds_wanted"),
                                  store::counter(stats, "core_seconds_had")};

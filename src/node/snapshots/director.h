@@ -128,7 +128,7 @@ class Director {
 
   // These are in director_losses.cc.
   void hear_departures(Time now);
-  void note_counters(const store::Stats& all, Time now);
+  void note_counters(const store::Stats& all);
   void weigh_losses(Time now);
   [[nodiscard]] Duration work_so_far(Time now) const;
   [[nodiscard]] std::optional<Duration> price_of_going_back(Time now) const;
@@ -208,7 +208,6 @@ class Director {
   Time repair_overdue_at_ = kNever;       // Until a snapshot is sound again.
   uint64_t repairs_ = 0;
   std::optional<uint64_t> repairs_when_overdue_;  // At the last commit since then.
-  Duration memo_price_{};
   // Of the oldest call of a kernel, which no snapshot holds: now, and at the newest sound one.
   Duration call_age_{};
   Duration sound_call_age_{};

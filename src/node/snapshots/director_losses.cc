@@ -42,14 +42,11 @@ void Director::hear_departures(Time now) {
   }
 }
 
-void Director::note_counters(const store::Stats& all, Time now) {
+void Director::note_counters(const store::Stats& all) {
   repairs_ = all.repairs();
   call_age_ = bounded_duration(store::counter(all, "max_kernel_call_seconds"));
   const double spares_lost = store::counter(all, "table_spares_lost");
   if (std::exchange(spares_lost_, spares_lost) < spares_lost) has_met_dead_end_ = departures_.has_lost_any();
-  memo_price_ = policy::price_of_memo_entries(
-      store::counter(all, "memo_entries_made") - store::counter(all, "memo_entries_dropped"),
-      store::counter(all, "threads"), now - tree_.start());
 }
 
 Duration Director::work_so_far(Time now) const {
@@ -66,7 +63,7 @@ std::optional<Duration> Director::price_of_going_back(Time now) const {
   if (!placement.fits || !std::ranges::all_of(fallback_.parts(), is_readable)) return std::nullopt;
   const uint64_t largest_bytes =
       std::ranges::max_element(fallback_.parts(), {}, &store::SnapshotPart::heap_bytes)->heap_bytes();
-  return work_so_far(now) - sound_work_ + sound_call_age_ + placement.wait + memo_price_ +
+  return work_so_far(now) - sound_work_ + sound_call_age_ + placement.wait +
          policy::restore_time(largest_bytes, cost_.threads);
 }
 
