@@ -3,7 +3,6 @@
 
 #include "simulation/repairs_only.h"
 #include "simulation/snapshot_site.h"
-#include "simulation/targets.h"
 
 namespace lazuli::simulation {
 namespace {
@@ -83,13 +82,7 @@ TEST_P(ChurnTest, FourNodesThatGoInTurnCostLittle) {
   fmt::print("{}: {:.1f} s, {:.2f} times that with deaths, {:.2f} with notices\n", name, clean, deaths,
              notices);
   EXPECT_LT(deaths, most_with_deaths);
-  EXPECT_LT(notices, most_with_deaths);
-  if (name == std::string_view("Table")) {
-    // It is met or missed by where in a round the notices come. The known bug below has the worst case.
-    hope_below("time with notices over the clean run", notices, most_with_notices);
-  } else {
-    EXPECT_LT(notices, most_with_notices);
-  }
+  EXPECT_LT(notices, most_with_notices);
 }
 
 INSTANTIATE_TEST_SUITE_P(
