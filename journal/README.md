@@ -101,8 +101,17 @@ plan that was written before the code, and is not in the repository. `git show H
 | [Lost nodes](churn.md) | Going back to a snapshot when a repair might lose more |
 | [The race](race.md) | A copy on one node bounds the loss from spreading, against one rule with no copy |
 | [Winning back 0.5.0](winning-back-0.5.0.md) | Four fixes for shared lazy data, and one for lazy lists that lost |
-| [Small gains on one core](small-gains-on-one-core.md) | Three changes that wait to be timed |
+| [Small gains on one core](small-gains-on-one-core.md) | Cut-offs, short sorts, drafts of maps and `dropWhile`, each timed alone |
 | [Split choices](split-choices.md), [kept lists](kept-lists.md) | Two ways to share work among a loop's turns, and the leaks that undid them |
+| [Where the time goes](where-the-time-goes.md) | Trees, heaps and tables on up to 2,000 cores, beside their limits |
+| [Waves](waves.md) | A job gets more nodes as it uses processor time |
+| [Edens](edens.md) | A private space for each thread, and why large nurseries cost 32 threads so much |
+| [Shares](shares.md) | Shares, the critical path of programs that share data, and what each hint is worth |
+| [Tables near the hardware](tables-near-the-hardware.md) | Packed states, mail that is posted again, and uneven shares |
+| [Blobs](blobs.md), [annexes](annexes.md) | A snapshot whose time follows what is new, and a part that fits no node |
+| [Sweeps](sweeps.md), [priorities](priorities.md) | Rows as jobs without records, and an order within a user's share |
+| [Files](files.md) | One stream with commands in it, which the root splits |
+| [Kernels](kernels.md) | WebAssembly runs on its task's evaluator, in steps between safe points |
 
 ## Bugs
 

@@ -128,3 +128,14 @@ try**, with GHC's output. These are processor seconds at `medium` on one core, f
 
 The profiles of the last five are spread over the programs' own functions, but for `bcayley`, which spends a quarter of its time on fresh pages and a fifth on collecting.
 So nothing was changed for them.
+
+## `bench/blind-2`
+
+Its first timing, at 448cba78, with three runs each. `crossings` crashed in all of those, and is counted from a run after its fix.
+
+| Geometric mean | 919a7fb4 | 448cba78 |
+| --- | --- | --- |
+| 8x4 over 1x4: all; those that share; the worst | 2.16; 1.89; 0.92 | 2.63; 2.31; 0.94 |
+| 1x32 over tuned GHC; the worst | 2.36; 1.59, from one run | 1.98; 1.11 |
+
+The second row looked like a loss. Timed again in turns on a quieter host, 1x32 took 4.91 s in the mean at 919a7fb4, and 4.73 s at 56b48a26.

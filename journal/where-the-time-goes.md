@@ -76,3 +76,26 @@ I had guessed that the node's single loop, with its cipher and copies, was the l
 
 Spares are now striped over many partners, and a slow pair holds up no other. Can the 15-puzzle's first 1.16 × 10^11 states be counted, with a machine lost on the way, and where does that time go?
 The last level needs about 1.45 TB, so 96 machines of 32 GB are about the fewest that leave a margin.
+
+Yes: **116,282,239,025 states in 598 s**, in one run, with the counts of OEIS A089484. One machine lost power at 75 s, and the job went back to no snapshot. The build was 586a78b2.
+
+| Phase | Took | Limit | Half done | 90% | Last | Workers | Sending | Disk | Idle | Stolen | MB/s a machine |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The job | 598 | 75 | 543 | 563 | 590 | 13% | 14% | 0% | 65% | 8% | 91 |
+| Level 35 | 23.2 | 4.8 | 23.3 | 23.3 | 23.3 | 12% | 10% | 0% | 71% | 7% | 58 |
+| Level 36, with the loss | 51.1 | 7.5 | 51.1 | 51.1 | 51.2 | 14% | 16% | 0% | 61% | 8% | 110 |
+| Level 37 | 86.4 | 12 | 80.1 | 81.3 | 84.5 | 14% | 14% | 0% | 63% | 9% | 92 |
+| Level 38 | 181.0 | 17 | 142.1 | 149.2 | 180.8 | 15% | 16% | 0% | 60% | 8% | 118 |
+| Level 39 | 213.6 | 26 | 167.9 | 181.7 | 207.6 | 15% | 14% | 0% | 62% | 9% | 90 |
+
+The limit is the workers' processor time over 760 cores, shared among the levels by their states. The links alone would need 56 s, for 17.7 bytes a state at the 390 MB/s that was measured on 32 machines.
+So the job is **eight times its limit, and machines mostly wait**. The last ones had no more work than the others (0.83 to 0.99 of the mean) and were no slower, so they too were waiting.
+
+What stands in the way, as far as it was measured:
+
+- **Mail is missed and sent again.** Six rounds were repeated, and 1,375 shards lacked mail, where the one death explains about 230. The job sent 32 bytes a state, against 17.7 without a repeat.
+  Nodes counted 584 lost peers, where a death explains 95. So busy links are probably taken for dead ones. That was not confirmed.
+- **A machine sends 60 to 120 MB/s,** no more than before spares were striped. Plain TCP was not measured on these 96 machines, and may be slower there than on 32.
+- The heaps peaked at 428 GB, so half as many machines would have held it.
+
+At this rate 10^12 states, which is depth 45, would take about 4 TB of heap and 1.5 hours on the same cores.
