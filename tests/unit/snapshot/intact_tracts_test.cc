@@ -98,6 +98,21 @@ TEST(IntactTracts, AreNotTracedAgain) {
   EXPECT_EQ(heap_bytes(kept.get()), whole_bytes / 2);
 }
 
+TEST(IntactTracts, AreForgottenAtAMajorCollectionThoughItLeavesThemAsTheyWere) {
+  Lineage from;
+  const auto heap_bytes = [&](Value root) {
+    return from.write({root}, [](std::string_view) {}).heap_bytes();
+  };
+  heap::Handle list(from.heap, from.old_list(100'000));
+  const size_t whole_bytes = heap_bytes(list.get());
+  list.set(list.get().pointer(1));
+  {
+    const heap::Heap::Exclusive pause(from.heap);
+    from.heap.survey([](Value /*object*/) {});  // It moves nothing.
+  }
+  EXPECT_EQ(heap_bytes(list.get()), whole_bytes - 3 * sizeof(uint64_t));
+}
+
 TEST(IntactTracts, LoseTheirGarbageOnceThePartHasDoubled) {
   Lineage from;
   const Value garbage = from.heap.make_bytes(std::string(1 << 20, 0));
@@ -124,8 +139,12 @@ TEST(IntactTracts, LeadToAThunkThatHasBeenUpdatedSince) {
 
 TEST(IntactTracts, ThatGainAMarkAreWrittenAgainWithThoseThatPointToThem) {
   Lineage from;
-  const Value hidden = from.old_list(10);
-  const Value list = from.old_list(100'000);
+  Value hidden;
+  Value list;
+  for (int turn = 0; turn < 1000; ++turn) {
+    if (turn < 100) hidden = from.old_list(1, hidden);
+    list = from.old_list(107, list);
+  }
   from.save(list);
   const Value both = from.pair(list, hidden);
   from.save(both);
