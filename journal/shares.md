@@ -83,7 +83,8 @@ Much of the worth of `ballast`, `dealing`, `stalls` and `loot` came from `countd
 | Hint | Verdict | Because |
 | --- | --- | --- |
 | `dealing` | Replaced by `shares` | Above |
-| `loot`, `pipelines` | Deleted | Neither earned a tenth here, and their own evidence was thin |
+| `loot` | Deleted | It did not earn a tenth here, and had never been measured alone |
+| `pipelines` | Deleted, and put back | It earned nothing here. But without it `Garbage.CyclesAcrossNodesDoNotFillThem` has a census drop only about 200 holds, and needs 1,000 to show its promise |
 | `leads` | Deleted | It gave a simulated search for the first solution about 7%, and `containers` nothing |
 | `awaiting_inputs` | Stays | Without it a simulated job that gains nothing takes 1.44 times one node's time, for 1.02 |
 | `habits`, `buying_leads` | Stay | Without both, `rotations` sends 563 MB for 294, and `polycubes` waits 3,600 times for 850. But `cospectral` was quicker. The race hides all that in `crossings` |

@@ -41,4 +41,7 @@ inline constexpr Duration kPromptLookCredit = 500us;
 // Likewise, while none of them has been given anything.
 inline constexpr Duration kFruitlessLookCost = 4ms;
 
+// A spark that is the input of another is left for that one to evaluate.
+inline Hint kPipelines{"pipelines"};
+
 }  // namespace lazuli::policy

@@ -100,7 +100,8 @@ Duration Scheduler::longest_beside(const Backlog& backlog) const {
 
 bool Scheduler::may_start(const Group& group, const Backlog& backlog) const {
   return backlog.count == 0 ||
-         expected_time(group).value_or(policy::kUnknownSparkTime) < longest_beside(backlog);
+         (!pipelines_.is_producer(group) &&
+          expected_time(group).value_or(policy::kUnknownSparkTime) < longest_beside(backlog));
 }
 
 Time Scheduler::next_work(Time now) {
@@ -263,7 +264,12 @@ std::optional<Sparks::Taken> Scheduler::find_spark(const Rank* before, const Bac
     // One that is earlier than a task that can run is needed sooner, whatever its kind waits for.
     return (before != nullptr || !is_held(group, now)) && may_start(group, backlog);
   };
-  return sparks_.take({before, is_free, batch, now, ripe_after});
+  const auto is_consumer = [&](const Group& group) {
+    return !pipelines_.is_producer(group) && is_free(group);
+  };
+  std::optional<Sparks::Taken> spark = sparks_.take({before, is_consumer, batch, now, ripe_after});
+  if (spark || before != nullptr || !pipelines_.has_producers()) return spark;
+  return sparks_.take({before, is_free, batch, now, {}});
 }
 
 void Scheduler::share_batch(Time now) {

@@ -26,6 +26,7 @@
 #include "sched/local/tasks.h"
 #include "sched/notes.h"
 #include "sched/remote/ballast.h"
+#include "sched/remote/pipelines.h"
 #include "sched/remote/shares.h"
 
 namespace lazuli::sched {
@@ -117,6 +118,7 @@ class Scheduler {
 
   Tasks& tasks() { return tasks_; }
   Ballast& ballast() { return ballast_; }
+  [[nodiscard]] const Pipelines& pipelines() const { return pipelines_; }
   Shares& shares() { return shares_; }
   Grains& grains() { return grains_; }
   Sparks& sparks() { return sparks_; }
@@ -258,6 +260,8 @@ class Scheduler {
   // settling.cc: what the loop does for the evaluators.
   void read_notes(Notes::Page& page, Time now);
   void pass_on(const Tasks::News& news);
+  // Returns whether a new spark is still waiting here, and has not been sent to its data.
+  bool stays(const Rank& rank, Value thunk, Value sibling, const Arrival& arrival = {});
   void send_to(const net::Peer& node, const Rank& rank, Value thunk, uint32_t hops);
   void push_leaving();
   void start_here(const Notes::Spark& spark, Time now);
@@ -282,6 +286,7 @@ class Scheduler {
   std::atomic<bool> are_peers_at_work_ = false;
   std::atomic<bool> has_sleepers_ = false;
   Ballast ballast_{machine_.heap(), clock_};
+  Pipelines pipelines_;
 
   // Evaluators write these, but not for every spark.
   alignas(heap::kCacheLineBytes) std::atomic<bool> needs_settling_ = false;

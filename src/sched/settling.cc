@@ -36,8 +36,7 @@ void Scheduler::add_borrowed(const Batch& batch, const net::Peer& lender, Time n
     Rank rank = run.rank;
     for (size_t i = 0; i < run.count; ++i, ++thunk, ++rank.steps.back()) {
       const Value sibling = thunk == batch.thunks.begin() ? batch.thunks.back() : batch.thunks.front();
-      if (SparkQueue::is_waiting(*thunk) && !leave_for_data(rank, *thunk, sibling, arrival))
-        sparks_.add(rank, *thunk, {now, {}, /*is_borrowed=*/true});
+      if (stays(rank, *thunk, sibling, arrival)) sparks_.add(rank, *thunk, {now, {}, /*is_borrowed=*/true});
     }
   }
   push_leaving();
@@ -98,10 +97,13 @@ void Scheduler::read_notes(Notes::Page& page, Time now) {
   for (const Notes::Spark& spark : page.made) {
     if (!SparkQueue::is_waiting(spark.thunk)) continue;
     ballast_.on_spark(spark.thunk);
-    if (!spark.is_wanted) continue;
+    if (!spark.is_wanted) {
+      pipelines_.note(spark.thunk);
+      continue;
+    }
     // It has not been lent yet, even if it is to leave.
     const Value sibling = (&spark == &page.made.front() ? page.made.back() : page.made.front()).thunk;
-    leave_for_data(spark.rank, spark.thunk, sibling);
+    stays(spark.rank, spark.thunk, sibling);
   }
   page.made.clear();
   for (const Notes::Listed& listed : page.listed) listener_.on_listed(listed.value, listed.header);
@@ -120,6 +122,12 @@ void Scheduler::start_here(const Notes::Spark& spark, Time now) {
   TaskRecord& task = tasks_.start(spark.thunk, spark.rank, Urgency::kSpeculative);
   task.grain = key;
   task.began_at = now;
+}
+
+bool Scheduler::stays(const Rank& rank, Value thunk, Value sibling, const Arrival& arrival) {
+  if (!SparkQueue::is_waiting(thunk)) return false;
+  pipelines_.note(thunk);
+  return !leave_for_data(rank, thunk, sibling, arrival);
 }
 
 bool Scheduler::leave_for_data(const Rank& rank, Value thunk, Value sibling, const Arrival& arrival) {

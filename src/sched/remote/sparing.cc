@@ -170,6 +170,11 @@ const SparkQueue::Group* Sparing::find_spare(const Appetite& appetite, Time now)
 }
 
 const SparkQueue::Group* Sparing::find_among(Sparks::Filter is_suitable, const Appetite& appetite, Time now) {
+  if (const Pipelines& pipelines = scheduler_.pipelines(); pipelines.has_producers()) {
+    const Group* consumer = sparks_.shallowest(
+        [&](const Group& group) { return !pipelines.is_producer(group) && is_suitable(group); });
+    if (consumer != nullptr || appetite.kind != Wish::kIdle) return consumer;
+  }
   if (appetite.kind == Wish::kEarlier || scheduler_.is_wasteful(now)) {
     const Group* earliest = sparks_.earliest(
         [&](const Group& group) { return is_suitable(group) && is_worth_reordering(group, now); });
