@@ -38,6 +38,18 @@ Every slice, wait, reply, grant, pause and collection was logged, and a script w
 | A relay of a lazy trie evaluated every expensive entry for its readers. The search for an entry's path walked all the values. An overrun threw away 6 ms | Ask the home. Try the branches of earlier paths first. Go on in place of the loan | `countdown`: *r*, of three runs and of one. The three changes were not timed apart | 0.084 to 0.17 | 0.056 |
 | Borrowers cached the inputs of 40 rounds, which was most of what `crossings`' nodes traced | The last four loans of each code | Its largest live heap. No gain in time showed | 241 to 334 MB | Not measured alone |
 
+## Together, on real processes
+
+One run each at `large`, on 8x4 on an idle machine, with every answer right. **The later commit also has a new way of collecting young objects, which speeds up one node too.** One node was not timed, so these are not gains over 1x4.
+
+| | `countdown` | `detachment` | `homometric` | `zaremba` | `meanders` | `kemeny` | `qubit` | `folding` | `crossings` | `restack` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seconds at 56b48a26 | 6.66 | 8.66 | 6.89 | 9.09 | 14.3 | 15.4 | 7.65 | 18.3 | 20.0 | 28.0 |
+| At 5e20d436 | 3.46 | 6.80 | 4.98 | 7.41 | 10.6 | 14.4 | 7.34 | 11.5 | 19.2 | 23.4 |
+| The worst node's pauses, before and after | 2.7, 1.2 | 4.0, 1.9 | 0.5, 0.5 | 0.8, 0.8 | 3.3, 1.9 | 7.3, 7.0 | 1.0, 0.9 | 2.0, 1.6 | 1.6, 0.9 | 2.3, 1.8 |
+
+The copy on one node won the last three, at both commits. So their times are those of one node, and nothing here has made `folding` gain by spreading. `meanders` sent 4.2 GB for 7.6.
+
 ## Shares against dealing
 
 The dealer counted where the shards of one list were, and moved the surplus with the next. Shares cut every round into the same ranges, with no counting.
