@@ -82,3 +82,5 @@ what it has grown to, and a node that is over its limit drops the youngest calls
 `bench/kernels.py` gives the same cubes to a pool of native processes. With the example's solver, two nodes of two threads took 19.8 s against 19.5 s. With Kissat they took
 7.2 and 6.7 s against 7.4 and 6.7 s, but other programs took a third of those cores from the native pool. On 8x4, with the machine's load at 50 and more, Kissat reached
 only 57 to 61%: the nodes had half of the core time that they wanted, and each pause waited for threads that had no core. That figure needs an idle machine.
+
+On an idle machine, at 5e20d436, the example's solver took 2.15 s for 1,024 cubes on 8x4, and the native pool 2.71 s. That was one run, and the pool starts a process for each cube. Kissat has not been timed there.

@@ -89,3 +89,14 @@ All eight copies of a letter together are 7%. Two of them are the kernel's, and 
 - **Two hops do not pay yet.** They double the bytes on a link that is the limit. They would pay once a block's piece for one node is a third label, at about 4,000 nodes. Larger blocks would put that off.
 - **10^12 states** need about 15 TB, or 500 machines of 32 GB, and more than 8,192 shards: a target holds all of its shard's successors unpacked, which would be 700 MB.
   Spares are not posted again after a death, so `levels` outlives a second one only by its snapshots.
+
+## On an idle machine
+
+One run each, in seconds, with four clusters side by side. Packing costs one thread 3 to 14%, and gains nothing on a link of 1,250 MB/s. What it buys is memory and slow links.
+
+| | 56b48a26: 1x1; 8x1 | 5e20d436: 1x1; 8x1 |
+| --- | --- | --- |
+| `visited` | 7.14; 4.01 | 8.12; 3.97 |
+| `puzzle` | 5.76; 3.36 | 6.28; 3.18 |
+| `even` | 8.60; 3.81 | 8.94; 3.80 |
+| `protocol` | 19.9; 5.33 | 20.6; 6.31 |
