@@ -64,9 +64,12 @@ and found these causes. The figures are single runs on four one-thread nodes, on
 | A restored run had forgotten what its thunks cost | After one notice, one node of four did all of `kemeny`'s work for 4 s | Save the samples and the sparks' times | A notice every 4 s: 1.44 to 1.23 |
 | Hosts ran before the parts were joined | Every spark became a task that waited, and could no longer be stolen | Hold the tasks until then, and save their kinds | `kemeny` 2.43 to 2.27, which is within the noise |
 | A cut in the middle of an exchange | A round of 0.35 s took over 2 s after a restore. Once sources could post again, one exchange still lasted for five runs | Cut between two exchanges | `regroup` from over 3.2 to 2.48 |
-| Memo tables were not saved | In the simulator, four deaths cost 1.63 once they sent the job back | Save the entries that each node has looked up | See below |
+| Memo tables were not saved | In the simulator, four deaths cost 1.63 once they sent the job back | Save the entries that each node has looked up | 1.10 there. On real processes `ones` was still over 3.1, with cuts of up to 0.7 s, which took 5% of a clean run of 25 s |
 
 [Cheaper cuts and loads](blobs.md) came at the same time. With them `bigheap` went from over 3 to 2.56.
+
+The table's result did not repeat: a later run on more crowded cores was over 3.1. `levels` is over 3.2 in every run. Its parts take 0.5 to 1.5 s to load, and a level takes about a second, so
+most runs end before their first cut. In both, the root's part grows with each restore, by about its share of one table. Restored recipes have no lease, which may be why.
 
 We considered saving all memo entries, each by the node that made it. A restore would then file every entry on every node, at about 50 ns each, though
 most of those of `ones` are never used again. That was not built.
