@@ -64,7 +64,7 @@ and found these causes. The figures are single runs on four one-thread nodes, on
 | A restored run had forgotten what its thunks cost | After one notice, one node of four did all of `kemeny`'s work for 4 s | Save the samples and the sparks' times | A notice every 4 s: 1.44 to 1.23 |
 | Hosts ran before the parts were joined | Every spark became a task that waited, and could no longer be stolen | Hold the tasks until then, and save their kinds | `kemeny` 2.43 to 2.27, which is within the noise |
 | A cut in the middle of an exchange | A round of 0.35 s took over 2 s after a restore. Once sources could post again, one exchange still lasted for five runs | Cut between two exchanges | `regroup` from over 3.2 to 2.48 |
-| Memo tables were not saved | In the simulator, four deaths cost 1.63 once they sent the job back | Save the entries that each node has looked up | 1.10 there. On real processes `ones` was still over 3.1, with cuts of up to 0.7 s, which took 5% of a clean run of 25 s |
+| Memo tables were not saved | In the simulator, four deaths cost 1.63 once they sent the job back | Save the entries that each node has looked up | 1.10 there. On real processes `ones` was still over 3.1, with cuts of up to 0.7 s, which took 5% of a clean run of 25 s. So the bound now starts at 4 MiB |
 
 [Cheaper cuts and loads](blobs.md) came at the same time. With them `bigheap` went from over 3 to 2.56.
 
@@ -95,3 +95,5 @@ most of those of `ones` are never used again. That was not built.
 - We took the stake for an upper bound on a repair. It bounds the work, but not the time, since few nodes have the recipes.
 - We dropped the cut between exchanges once sources could post again, as it seemed to gain only half a round. But a run that lasts two rounds is then cut in mid-exchange again.
 - Two silent deaths at one moment can cost two rollbacks. The first restore chooses a host whose silence nobody has noticed yet.
+
+The daily replacement of 1,000 machines has not been simulated. A test of it is in `churn_test.cc` at 24d6e77d, but its clean run had not ended after five minutes.

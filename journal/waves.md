@@ -11,7 +11,7 @@
 | Let idle nodes leave | Not built. A node that has left a run can never join it again, since its addresses would be used twice |
 | **Invite one node for each 25 ms that the job has used, in doublings from 16** | Chosen. The root reads it from counters that it has anyway. Starting workers is then at most a fifth of a job's cost, whatever the job does |
 
-The roster shows only its first places, so to every other component a wave looks like nodes that join, which was already tested. A quarter of the simulator's seeds start with two nodes.
+The roster shows only its first places, so to every other component a wave looks like nodes that join, which was already tested. With `LAZULI_SWITCHES=+small_waves`, the simulator's seeds start with two nodes.
 
 | A job of 16 sparks, median of five | Six nodes | 300 nodes | Ratio |
 | --- | --- | --- | --- |

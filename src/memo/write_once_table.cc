@@ -299,7 +299,7 @@ void WriteOnceTable::save(bool takes_all, size_t bytes, EntryBatch& batch) const
       const std::string_view value = slot.value(state & kFormMask);
       if (!value.empty() && batch.view().size() + value.size() <= bytes) batch.add(slot.key(), value);
     }
-    if (batch.view().size() >= bytes) return;
+    if (batch.view().size() + sizeof(Slot) >= bytes) return;
   }
 }
 

@@ -7,10 +7,15 @@
 namespace lazuli::snapshot {
 
 std::string write_memo_entries(machine::Machine& machine, HeapWriter& heap) {
+  // They are written whole each time, at about 20 ns a byte, which the interval does not foresee.
+  constexpr size_t kLeastBytes = size_t{4} << 20;
   constexpr size_t kMostBytes = size_t{64} << 20;
+  constexpr Duration kAgePerByte = 4us;
   constexpr size_t kLimitPerByte = 32;
   constexpr size_t kSmallTablesBytes = size_t{8} << 20;
-  const size_t most_bytes = std::min(kMostBytes, machine.heap().limit_bytes() / kLimitPerByte);
+  const size_t most_bytes =
+      std::min(std::clamp<size_t>(machine.heap().age() / kAgePerByte, kLeastBytes, kMostBytes),
+               machine.heap().limit_bytes() / kLimitPerByte);
   const bool takes_all = machine.memo().bytes() <= std::min(kSmallTablesBytes, most_bytes);
   ByteWriter out;
   for (const memo::MemoTable* table : machine.memo().tables()) {

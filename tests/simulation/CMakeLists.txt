@@ -57,6 +57,8 @@ simulation_test(simulation_policies_random --first 2000 --seeds 200 --policies r
 simulation_test(simulation_each_hint --first 4000 --seeds 400 --hints each)
 simulation_test(simulation_random_hints --first 5000 --seeds 200 --hints random)
 simulation_test(simulation_random_hints_tables --seeds 100 --hints random --shapes tables)
+simulation_test(simulation_waves SWITCHES +small_waves --first 7000 --seeds 200)
+simulation_test(simulation_waves_of_tables SWITCHES +small_waves --seeds 60 --shapes tables)
 simulation_test(simulation_races SWITCHES +race --first 6000 --seeds 200)
 simulation_test(simulation_races_and_rollbacks SWITCHES +race,+retreat --seeds 100 --faults rollbacks-and-any)
 simulation_test(simulation_retreats_of_tables SWITCHES +race,+retreat --seeds 100 --shapes tables)

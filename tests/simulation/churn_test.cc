@@ -96,28 +96,6 @@ INSTANTIATE_TEST_SUITE_P(
         Case{"LazyHeap", "bench/workloads/bigheap/Main.hs", {"10000", "6", "1", "5"}, 10ms, 1.5, 1.25}),
     [](const auto& info) { return info.param.name; });
 
-// It takes minutes, so it is run by hand. Each of 1,000 machines is replaced daily.
-TEST(Deaths, DISABLED_OfOneInAThousandNodesEvery86SecondsAddUnderATenth) {
-  constexpr size_t kNodes = 1000;
-  const Program program = workload("sat", {"270", "1150", "1", "30"});
-  const auto run = [&](Duration gap) {
-    Trial trial(program, kNodes, 100ms);
-    int deaths = 0;
-    for (; !trial.run_until_answered(trial.network().now() + gap); ++deaths) {
-      kill(trial, deaths == 1 ? trial.root().value() : other_node(trial));
-      trial.start_node(trial.size());
-    }
-    const double time = seconds(trial.finish());
-    fmt::print("{:.1f} s, with {} deaths and {} rollbacks\n", time, deaths, rollbacks(trial));
-    std::fflush(stdout);
-    return std::pair(time, trial.answer());
-  };
-  const auto [clean, answer] = run(24h);
-  const auto [time, answer_with_deaths] = run(86s);
-  EXPECT_EQ(answer_with_deaths, answer);
-  EXPECT_LT(time, 1.1 * clean);
-}
-
 TEST(Deaths, OfANodeWithOnlyShortSparksAreRepaired) {
   const Program program = hoards(1, 400, 1, 20'000);
   Trial trial(program, 4, 1ms);

@@ -304,12 +304,17 @@ TEST(Damage, ABaseWithAFlippedBitIsWrittenAgain) {
   constexpr size_t kBytes = 6'000'000;
   const Program program = hoards(1, 1, kBytes / 8, 100'000'000);
   const auto is_base = [](const fs::path& file) { return fs::file_size(file) >= kBytes; };
-  for (const size_t offset : {size_t{1000}, kBytes - 1000}) {
+  for (const auto& [offset, is_loaded] :
+       {std::pair(size_t{1000}, false), {kBytes - 1000, false}, {1000, true}, {kBytes - 1000, true}}) {
     SnapshotSite site(program, {.nodes = 1, .is_shared = true});
     site.run_for(2min);
     // The next is then whole.
     for (const fs::path& file : site.files()) fs::remove(file);
     ASSERT_TRUE(site.await_commits(3, 5min));
+    if (is_loaded) {
+      site.start_all();
+      ASSERT_TRUE(site.await_commits(3, 5min));
+    }
     const std::vector<fs::path> files = site.files();
     ASSERT_EQ(std::ranges::count_if(files, is_base), 2);
     for (const fs::path& file : site.copies_of(*std::ranges::find_if(files, is_base))) flip_bit(file, offset);

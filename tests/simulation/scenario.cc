@@ -112,6 +112,9 @@ class Scenario {
   Verdict verdict_;
 };
 
+// It starts jobs on two nodes, so that a few nodes show what waves do.
+const Switch kSmallWaves("small_waves", false);
+
 ClusterOptions Scenario::choose_cluster() {
   ClusterOptions options{.nodes = 2 + below(below(4) == 0 ? kMaxNodes - 1 : 4),
                          .nodes_per_machine = 1 + below(3)};
@@ -122,7 +125,7 @@ ClusterOptions Scenario::choose_cluster() {
   options.settings.packet_bytes = one_of<size_t>({0, 0, 1, 64, 512});
   options.settings.safe_points_per_run = one_of<uint64_t>({50, 200});
   if (below(3) == 0) options.settings.large_job_nodes = 1;
-  if (options.nodes % 3 == 0) options.settings.waves = {.first_nodes = 2, .seconds_for_each_node = 0.001};
+  if (kSmallWaves) options.settings.waves = {.first_nodes = 2, .seconds_for_each_node = 0.001};
   options.slice = one_of<Duration>({200us, 2ms, 10ms});
   if (below(2) == 0) {
     for (size_t node = 0; node < options.nodes; ++node)
