@@ -30,7 +30,7 @@ const std::map<std::string, std::string>& library() {
     std::map<std::string, std::string> modules;
     for (const fs::path& path : fs::recursive_directory_iterator(root)) {
       if (path.extension() != ".hs") continue;
-      modules[absl::StrReplaceAll(fs::relative(path, root).replace_extension().string(), {{"/", "."}})] =
+      modules[absl::StrReplaceAll(path.lexically_relative(root).replace_extension().string(), {{"/", "."}})] =
           read_file(path);
     }
     return modules;
