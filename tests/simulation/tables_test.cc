@@ -1,4 +1,5 @@
 // What tables cost beside other work and after a death, in virtual time.
+#include "node/snapshots/director.h"
 #include "policy/referee.h"
 #include "sched/shards/letters.h"
 #include "simulation/targets.h"
@@ -126,6 +127,7 @@ TEST(Tables, ADeathInAnyPartOfALevelRepeatsOnlyThatNodesMail) {
 }
 
 TEST(Tables, ALevelThatASnapshotHasCutIsPostedAgain) {
+  const ScopedSwitch no_lulls(node::kLulls, false);
   const store::Stats stats = puzzle_struck_at(30, 5ms, [](Cluster& cluster) {
     const uint64_t snapshots = cluster.snapshots();
     cluster.run_until_answered(kNever, [&] { return cluster.snapshots() > snapshots; });

@@ -460,7 +460,7 @@ Time Director::latest_cut() const {
 }
 
 Time Director::end_of_wait_for_lull() const {
-  if (has_lull_ || next_epoch() == parting_epoch_) return lull_awaited_since_;
+  if (!kLulls || has_lull_ || next_epoch() == parting_epoch_) return lull_awaited_since_;
   const Duration patience =
       policy::patience_for_lull(gathering_.is_cut_wanted() ? Duration{} : lull_awaited_since_ - cut_at_);
   // A test's own interval should still meet open exchanges.

@@ -14,6 +14,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/switch.h"
 #include "node/snapshots/departures.h"
 #include "node/snapshots/files_in_use.h"
 #include "node/snapshots/gathering.h"
@@ -22,6 +23,9 @@
 #include "store/chunks.h"
 
 namespace lazuli::node {
+
+// See Note [Lulls].
+inline Switch kLulls{"lulls", true};
 
 class Director {
  public:

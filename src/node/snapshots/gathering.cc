@@ -15,6 +15,8 @@ constexpr size_t kSmallPartBytes = size_t{256} << 10;
 void Gathering::on_message(const net::Peer& from, wire::SnapshotMessage message) {
   switch (message.body_case()) {
     case wire::SnapshotMessage::kGathered:
+      // A child can answer before this node's next step.
+      follow_cut();
       if (message.gathered().epoch() == epoch_ && awaited_.erase(from) > 0)
         add(std::move(*message.mutable_gathered()));
       return;
@@ -62,7 +64,9 @@ bool Gathering::has_turn_to_sweep(uint32_t epoch) const {
   return (epoch + tree_.place()) % std::min(1 + tree_.roster().size() / kNodesPerTurn, kMostTurns) == 0;
 }
 
-void Gathering::begin_epoch(uint32_t epoch) {
+void Gathering::follow_cut() {
+  const uint32_t epoch = tree_.cut().epoch();
+  if (epoch <= epoch_) return;
   context_.keeper.remove_unkept(Hash::from_bytes(spec_.job()), tree_.cut().kept(), has_turn_to_sweep(epoch));
   epoch_ = epoch;
   // Otherwise its worker has had no message, and will cut before it reads one.
@@ -132,7 +136,7 @@ void Gathering::order_census(Time now) {
 
 void Gathering::step(Time now) {
   loading_.step(now);
-  if (tree_.cut().epoch() > epoch_) begin_epoch(tree_.cut().epoch());
+  follow_cut();
   if (loading_.has_begun()) order_worker(now);
 
   std::optional<wire::Gathered> own = shelf_.take_part(epoch_);

@@ -54,7 +54,7 @@ class Gathering {
   void tell_root(wire::Departure departure);
   void order_worker(Time now);
   void forget_former_children();
-  void begin_epoch(uint32_t epoch);
+  void follow_cut();
   void add(wire::Gathered more);
   [[nodiscard]] size_t inline_bytes() const;
   void send(const net::Peer& to, wire::SnapshotMessage message);
