@@ -477,6 +477,10 @@ void Job::take_count(wire::Notice::Counted& counted, Time now) {
   const auto [own_bytes, childrens_bytes] = worker_->footprint();
   (*tally_.mutable_machines())[context_.settings.machine_id].set_resident_bytes(own_bytes + childrens_bytes);
   note_turns(lately);
+  if (turns_) {
+    tally_.mutable_progress()->set_demand(turns_->demand);
+    tally_.mutable_progress()->set_lost_to_own_jobs(turns_->lost_to_own_jobs);
+  }
   if (counted.is_last() && is_running() && !gathering_.loading().has_failed())
     throw Error("it stopped without a reason");
   if (counted.is_last()) {
@@ -506,15 +510,17 @@ const wire::Tally& Job::own_tally() {
 // Other users' turns slow the user's jobs alike, so the part that is lost is one of what those turns leave.
 void Job::note_turns(Duration evaluated) {
   const Time now = context_.clock.read(last_tally_);
-  if (now <= last_tally_) return;
+  unjudged_ += evaluated;
+  // The figures stand for all the time until the next, so they must not come from a moment.
+  constexpr Duration kLeastSpan = 50ms;
+  if (now <= last_tally_ + (turns_ ? kLeastSpan : Duration{})) return;
+  evaluated = std::exchange(unjudged_, {});
   const double span = seconds(now - std::exchange(last_tally_, now));
   const CoreShares::Turns turns = context_.cores.take_turns(run_);
   const double own = seconds(turns.of_own_user);
   const double others = seconds(turns.of_other_users);
   const double demand = std::min(1.0, (seconds(evaluated) + own + others) / span);
-  tally_.mutable_progress()->set_demand(demand);
-  tally_.mutable_progress()->set_lost_to_own_jobs(
-      own > 0 && !has_copy() ? demand * own / std::max(own, span - others) : 0);
+  turns_ = {demand, own > 0 && !has_copy() ? demand * own / std::max(own, span - others) : 0};
 }
 
 void Job::send(const net::Peer& to, const wire::Control& control, net::Priority priority) {

@@ -128,6 +128,11 @@ class Job {
 
  private:
   enum class Phase : uint8_t { kLoading, kRunning, kStopping, kStopped };
+  // As in store::Progress.
+  struct Turns {
+    double demand = 0;
+    double lost_to_own_jobs = 0;
+  };
 
   void load(Time now);
   [[nodiscard]] wire::Order start_order(size_t room_bytes) const;
@@ -171,6 +176,8 @@ class Job {
   wire::Tally tally_;
   std::map<std::string, double> own_counters_;  // Those that the worker knows nothing of.
   Time last_tally_;
+  Duration unjudged_{};  // Evaluated since then.
+  std::optional<Turns> turns_;
   Duration evaluated_{};
   Duration busy_{};
   wire::Notice::Memory memory_;
