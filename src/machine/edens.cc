@@ -5,6 +5,7 @@
 
 #include "machine/big.h"
 #include "machine/machine.h"
+#include "machine/unseen_order.h"
 
 namespace lazuli::machine {
 namespace {
@@ -132,6 +133,7 @@ void Machine::leave_eden(Evaluator& self, std::initializer_list<Value*> roots, b
     collector.drain();
     self.sparks.sweep(collector);
   });
+  note_evacuation();
   // Others may now follow them.
   for_each_slot(deferred, [](Value* slot) {
     Value{reinterpret_cast<uint64_t>(slot - 1)}.set_header(abi::kIndirection);

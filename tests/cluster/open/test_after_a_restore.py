@@ -3,11 +3,10 @@
 import signal
 
 from harness import REPOSITORY, signal_workers, wait_for
-from known_bugs import TRIES, known_bug
+from known_bugs import TRIES
 from stage import final_status, has_ended, setting_up
 
 
-@known_bug("the nodes fetch and drop the tree again and again")
 def test_a_restored_tree_is_not_fetched_in_every_pass(make_cluster):
     cluster = make_cluster(2, "--threads=1", "--node-memory=96M")
     for _ in TRIES:
