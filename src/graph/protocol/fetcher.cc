@@ -151,22 +151,6 @@ void Fetcher::ask_for_overrun(Placeholder& record) {
   tables_.placeholders.resolve(record, *own);
 }
 
-// The evaluation that was set aside takes over the address of a loan of the same code.
-Value Fetcher::resume_in_place(const Placeholder& overrun, Value answer) {
-  Directory& directory = tables_.directory;
-  const Value begun =
-      follow(tables_.routes.anchor(overrun.route(), 0).value_or(Anchor{}).value.value_or(Value{}));
-  if (answer.is_evaluated() || !answer.header().is_thunk() || begun.is_evaluated() ||
-      !begun.header().is_blackhole() || tables_.code.of(answer.header()).number != overrun.code)
-    return answer;
-  const Entry loan = directory.find(answer);
-  if (loan == kNoEntry || directory.has(loan, Flag::Repeated) || directory.find(begun) != kNoEntry)
-    return answer;
-  tables_.machine.resolve(answer, begun);
-  directory.set(directory.bind(directory.address(loan), begun), Flag::Settled);
-  return begun;
-}
-
 // An anchor in this heap is asked like any other, by a message that does not leave the node.
 bool Fetcher::ask_anchor(Placeholder& record, Anchor anchor) {
   if (anchor.value) {
@@ -343,7 +327,6 @@ void Fetcher::on_reply(ByteReader& in, PeerId from) {
         reply.value.is_evaluated() || !record->is_in_repair() || machine::is_failure(reply.value);
     if (is_lost(reply.value) || reply.value == asked.remote || !will_do) return fail_over(*record);
     record->hold.peer = kNoPeer;
-    if (record->role == Role::Overrun) reply.value = resume_in_place(*record, reply.value);
     // Another thunk came in its place, as a selector's field does, and must not take over its address.
     if (const Entry entry = tables_.directory.find(asked.remote);
         entry != kNoEntry && !reply.value.is_evaluated())

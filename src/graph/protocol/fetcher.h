@@ -98,7 +98,6 @@ class Fetcher final : public Component {
   void keep(const Placeholder& asked, Value route, const Reply& reply);
   void ask(Placeholder& record);
   void ask_for_overrun(Placeholder& record);
-  Value resume_in_place(const Placeholder& overrun, Value answer);
   bool ask_anchor(Placeholder& record, Anchor anchor);
   void send(Placeholder& record, PeerId to, Fetch fetch);
   void change_source(Placeholder& record, PeerId source, Placeholder::Relay relay);

@@ -14,16 +14,9 @@ void prefetch_fields(Value object) {
   }
 }
 
-// All the elements of arrays count as one field.
-std::pair<uint64_t, uint32_t> field_in(Value object, uint32_t field) {
-  return object.kind() == Kind::Array ? std::pair(uint64_t{0}, 0U)
-                                      : std::pair(object.header().unmarked().bits, field);
-}
-
 }  // namespace
 
-GrownNames::GrownNames(Tables& tables, ThunkCopies& thunks, Value wanted, int64_t most_objects,
-                       const Trail* trail)
+GrownNames::GrownNames(Tables& tables, ThunkCopies& thunks, Value wanted, int64_t most_objects)
     : tables_(tables), thunks_(thunks) {
   Meetings meetings;
   const auto is_new_structure = [&](Value value) {
@@ -48,15 +41,13 @@ GrownNames::GrownNames(Tables& tables, ThunkCopies& thunks, Value wanted, int64_
     if ((most_objects -= 1 + std::ssize(fields) / 16) < 0) return;
     for (uint32_t field = 0; field < fields.size(); ++field) {
       const Visit visit{follow(fields[field]), next, step_from(object.header(), field, tables_.code)};
-      if (visit.object.is_immediate()) continue;
-      if ((trail == nullptr || trail->contains(field_in(object, field))) && is_new_structure(visit.object))
-        visits_.push_back(visit);
+      if (is_new_structure(visit.object)) visits_.push_back(visit);
       if (visit.object.is_evaluated() || !visit.object.header().is_blackhole()) continue;
       blackholes_.try_emplace(visit.object.bits, visit);
       if (visit.object == wanted) return;
     }
   }
-  is_whole_ = trail == nullptr;
+  is_whole_ = true;
 }
 
 std::optional<GrownNames::Name> GrownNames::name_of(Value blackhole) const {
@@ -69,12 +60,6 @@ std::optional<GrownNames::Name> GrownNames::name_of(Value blackhole) const {
     ++path.back().count;
   }
   return Name{copies_[next], std::move(path)};
-}
-
-void GrownNames::add_path(Value blackhole, Trail& trail) const {
-  for (uint32_t next = blackholes_.at(blackhole.bits).parent; visits_[next].parent != next;
-       next = visits_[next].parent)
-    trail.insert(field_in(visits_[visits_[next].parent].object, field_of(visits_[next].step)));
 }
 
 std::vector<heap::Handle> GrownNames::handles() const {

@@ -6,7 +6,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
 #include <deque>
@@ -26,13 +25,8 @@ class GrownNames {
     Path path;
   };
 
-  // The fields, by the shape of their object, through which earlier paths have led to further objects. They
-  // tell the branches of a tree from its values, which are often far larger.
-  using Trail = absl::flat_hash_set<std::pair<uint64_t, uint32_t>>;
-
-  // Goes breadth-first, until it meets `wanted` or has visited so many objects. It keeps to a given trail.
-  GrownNames(Tables& tables, ThunkCopies& thunks, Value wanted, int64_t most_objects,
-             const Trail* trail = nullptr);
+  // Goes breadth-first, until it meets `wanted` or has visited so many objects.
+  GrownNames(Tables& tables, ThunkCopies& thunks, Value wanted, int64_t most_objects);
 
   // Of the objects on its paths.
   [[nodiscard]] std::vector<heap::Handle> handles() const;
@@ -40,7 +34,6 @@ class GrownNames {
   [[nodiscard]] bool is_whole() const { return is_whole_; }
   [[nodiscard]] int64_t objects_met() const { return std::ssize(visits_); }
   [[nodiscard]] std::optional<Name> name_of(Value blackhole) const;
-  void add_path(Value blackhole, Trail& trail) const;
   // Whether its path leads through data that has its home here, and which the copy may only have found.
   [[nodiscard]] bool is_below_own_data(Value blackhole) const;
 

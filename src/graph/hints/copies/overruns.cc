@@ -104,14 +104,6 @@ int64_t Overruns::spare_objects() {
                              static_cast<int64_t>(free_bytes / policy::kFreeBytesPerObject));
 }
 
-GrownNames Overruns::search_for(Value thunk, int64_t budget, const GrownNames::Trail* trail) {
-  const int64_t spare = spare_objects();
-  GrownNames names(tables_, thunks_, thunk, budget + spare, trail);
-  if (trail != nullptr && !names.name_of(thunk)) return search_for(thunk, budget, nullptr);
-  saved_since_ += std::clamp<int64_t>(names.objects_met() - budget, 0, spare) * policy::kBlamePerObject;
-  return names;
-}
-
 void Overruns::examine(Suspect& suspect) {
   const Origin origin = origin_of(suspect.thunk, suspect.code);
   if (origin != Origin::kUnknown) {
@@ -121,10 +113,11 @@ void Overruns::examine(Suspect& suspect) {
     return;
   }
   const int64_t budget = suspect.blame / policy::kBlamePerObject;
-  const GrownNames names = search_for(suspect.thunk, budget, trail_.empty() ? nullptr : &trail_);
+  const int64_t spare = spare_objects();
+  const GrownNames names(tables_, thunks_, suspect.thunk, budget + spare);
+  saved_since_ += std::clamp<int64_t>(names.objects_met() - budget, 0, spare) * policy::kBlamePerObject;
   bool has_stopped = false;
   if (has_path(suspect.thunk, suspect.code, names)) {
-    names.add_path(suspect.thunk, trail_);
     has_stopped = stop(suspect.thunk, &names);
   } else if (names.is_whole()) {
     const Dependents dependents = find_dependents(suspect.thunk, names, budget);
@@ -237,19 +230,13 @@ bool Overruns::stop(Value thunk, const GrownNames* names) {
   LAZULI_CHECK_JOB(name.has_value());
   const PeerId holder = name->copy.holder;
   Routes& routes = tables_.routes;
-  // A sender that has only a copy itself would have to evaluate that until it overran, and would then be lent
-  // it, for all of its readers. But in a large job no reader opens a connection to the home.
-  const PeerId home = name->copy.address.origin;
-  const bool asks_home = tables_.parent == kNoPeer && home != kSelf && !tables_.links.is_suspected(home);
-  Value route = routes.through_peer(asks_home ? home : holder, name->copy.address, {});
+  Value route = routes.through_peer(holder, name->copy.address, {});
   for (const Run& run : name->path | std::views::reverse) route = routes.extend(route, run);
   Placeholder& record = ask_for(thunk, *begun, holder, route);
   if (name->path.empty()) tables_.placeholders.set_hold(record, holder, name->copy.address);
   if (entry != kNoEntry) tables_.directory.bind(tables_.directory.address(entry), record.remote);
   const auto suspect = std::ranges::find(suspects_, thunk, &Suspect::thunk);
-  if (suspect == suspects_.end()) return true;
-  suspect->stage = Stage::kCleared;
-  record.code = suspect->code;
+  if (suspect != suspects_.end()) suspect->stage = Stage::kCleared;
   return true;
 }
 

@@ -16,10 +16,9 @@
 // One that only thunks reach has no name. Then every wait for it is followed outwards, from task to task, to
 // the first thunk that has one, which overruns in its place. After that nothing here needs it.
 //
-// Its evaluation is then set aside, and it becomes a placeholder that asks the copy's home. That
-// answers as for any expensive thunk: it lends it to the first who asks, and has the rest wait. The
-// evaluation that was set aside goes on in place of the loan. It also does if the answer is "lost", or the
-// wait is part of a cycle.
+// Its evaluation is then set aside, and it becomes a placeholder that asks the copy's sender. The home
+// answers as for any expensive thunk: it lends it to the first who asks, and has the rest wait. If the answer
+// is "lost", or the wait is part of a cycle, the evaluation that was set aside goes on.
 #pragma once
 
 #include <atomic>
@@ -85,8 +84,6 @@ class Overruns final : public Component, private heap::Roots {
   [[nodiscard]] Duration allowed_blame(CodeNumber code) const;
   // How many objects a search may visit beyond what its thunk has paid for.
   int64_t spare_objects();
-  // It leaves the trail if that does not lead to the thunk.
-  GrownNames search_for(Value thunk, int64_t budget, const GrownNames::Trail* trail);
   void examine(Suspect& suspect);
   [[nodiscard]] Origin origin_of(Value thunk, CodeNumber code) const;
   [[nodiscard]] bool has_path(Value thunk, CodeNumber code, const GrownNames& names) const;
@@ -101,7 +98,6 @@ class Overruns final : public Component, private heap::Roots {
   ThunkCopies& thunks_;
   std::vector<std::pair<uint32_t, CodeNumber>> starts_;  // Of the thunks' procedures, in order.
   std::vector<Duration> patience_;                       // By code, while it is in no copy's family.
-  GrownNames::Trail trail_;
   Time saved_since_ = Time::min();
   std::atomic<bool> is_due_ = false;
   std::mutex mutex_;
