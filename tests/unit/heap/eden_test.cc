@@ -43,6 +43,8 @@ class Edens : public testing::Test {
       for (has_entered = true; !token.stop_requested();) heap_.safe_point();
     });
     while (!has_entered) std::this_thread::yield();
+    // The other is stopped before the request, which it might otherwise serve while this thread is away.
+    const Heap::Exclusive exclusive(heap_);
     heap_.collect();
   }
 
