@@ -21,6 +21,7 @@ BUILD_PACKAGES := clang-19 cmake libabsl-dev libasio-dev libcli11-dev libfmt-dev
   libutf8proc-dev libxxhash-dev libzstd-dev llvm-19-dev mold ninja-build nlohmann-json3-dev pkgconf \
   prometheus-cpp-dev protobuf-compiler python3 zlib1g-dev libcurl4-openssl-dev libcivetweb-dev cpp wabt
 TEST_PACKAGES := btrfs-progs gcc ghc iproute2 mount nftables procps python3-pip python3-pytest python3-pytest-xdist spin \
+  chromium chromium-driver python3-selenium \
   lld-19 wasi-libc libclang-rt-19-dev-wasm32 libc++-19-dev-wasm32 libc++abi-19-dev-wasm32
 LINT_PACKAGES := clang-format-19 clang-tidy-19 flake8 git mypy shellcheck
 SANITIZE_PACKAGES := libclang-rt-19-dev

@@ -24,6 +24,7 @@ void add_job_commands(CLI::App& app, const Arguments& arguments);
 void add_get_command(CLI::App& app);
 void add_usage_commands(CLI::App& app);
 void add_profile_command(CLI::App& app);
+void add_dashboard_command(CLI::App& app);
 void add_resume_command(CLI::App& app);
 void add_module_commands(CLI::App& app);
 void add_data_commands(CLI::App& app);

@@ -118,6 +118,8 @@ std::string progress_of(const store::JobStatus& status) {
 
 }  // namespace
 
+std::string short_id(const store::JobStatus& status) { return id_of(status).substr(0, kShortIdDigits); }
+
 Json text_or_null(std::string_view text) { return text.empty() ? Json() : Json(text); }
 
 std::string json_text(const Json& value, int indent) {
@@ -228,7 +230,7 @@ Json status_json(const store::JobStatus& status) {
           {"notes", std::vector<std::string>(status.stats().notes().begin(), status.stats().notes().end())}};
 }
 
-Table status_table(const store::JobStatus& status) {
+Table facts_table(const store::JobStatus& status) {
   Table rows{{"id", id_of(status)},
              {"user", status.user()},
              {"program", command_of(status)},
@@ -251,11 +253,22 @@ Table status_table(const store::JobStatus& status) {
   }
   for (const store::DataVersion& data : status.data())
     rows.push_back({"data", fmt::format("{}={}", data.name(), data.version())});
+  return rows;
+}
+
+Table counters_table(const store::JobStatus& status) {
+  Table rows;
   const Json stats = stats_json(status.stats());
   for (const auto& [name, value] : stats.items()) {
     if (!status.has_rows() || name == "compile_seconds" || name == "cpu_seconds")
       rows.push_back({name, format_counter(name, value)});
   }
+  return rows;
+}
+
+Table status_table(const store::JobStatus& status) {
+  Table rows = facts_table(status);
+  std::ranges::move(counters_table(status), std::back_inserter(rows));
   for (const std::string& note : status.stats().notes()) rows.push_back({"note", note});
   return rows;
 }
@@ -290,8 +303,8 @@ Table nodes_table(const std::vector<store::NodeState>& nodes) {
 Table jobs_table(const std::vector<store::JobStatus>& jobs) {
   Table rows{{"ID", "USER", "STATE", "SUBMITTED", "TIME", "SIZE", "PROGRAM"}};
   for (const store::JobStatus& job : jobs) {
-    rows.push_back({id_of(job).substr(0, kShortIdDigits), job.user(),
-                    std::string(store::state_name(job.state())), format_date(job.submitted_unix_ms()),
+    rows.push_back({short_id(job), job.user(), std::string(store::state_name(job.state())),
+                    format_date(job.submitted_unix_ms()),
                     job.has_rows() ? "-" : format_seconds(job.stats().run_seconds()),
                     format_bytes(job.input_bytes() + job.file_bytes() +
                                  std::max(job.result_bytes(), job.progress().result_bytes())),
@@ -305,12 +318,22 @@ Table jobs_table(const std::vector<store::JobStatus>& jobs) {
   return rows;
 }
 
+std::optional<double> share_done(const store::JobStatus& status) {
+  if (!status.has_rows()) return std::nullopt;
+  const store::RowCounts& rows = status.rows();
+  return static_cast<double>(rows.saved() + rows.failed() + rows.cancelled()) / std::max(1U, rows.total());
+}
+
+std::string progress_text(const store::JobStatus& status) {
+  return store::is_finished(status.state()) ? rows_text(status.rows()) : progress_of(status);
+}
+
 std::string progress_line(const store::JobStatus& status, double elapsed_seconds) {
   return fmt::format("{:.0f} s  {}", elapsed_seconds, progress_of(status));
 }
 
 std::string job_line(const store::JobStatus& status) {
-  return printable(fmt::format("{}  {}  {}  {}  {}", id_of(status).substr(0, kShortIdDigits), status.user(),
+  return printable(fmt::format("{}  {}  {}  {}  {}", short_id(status), status.user(),
                                store::state_name(status.state()), format_date(status.submitted_unix_ms()),
                                command_of(status)));
 }

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -29,12 +30,20 @@ Json text_or_null(std::string_view text);
 // With every control character escaped. An indent of -1 gives one line.
 std::string json_text(const Json& value, int indent);
 
+std::string short_id(const store::JobStatus& status);
 Json status_json(const store::JobStatus& status);
+Table facts_table(const store::JobStatus& status);
+Table counters_table(const store::JobStatus& status);
+// Those two, and the notes.
 Table status_table(const store::JobStatus& status);
 Table nodes_table(const std::vector<store::NodeState>& nodes);
 Table users_table(const std::vector<store::User>& users);
 Table jobs_table(const std::vector<store::JobStatus>& jobs);
 std::string job_line(const store::JobStatus& status);
+// Nothing if there is no ground for an estimate.
+std::optional<double> share_done(const store::JobStatus& status);
+// Of a sweep, or of a job that has not finished.
+std::string progress_text(const store::JobStatus& status);
 // One line, for a job that is under way.
 std::string progress_line(const store::JobStatus& status, double elapsed_seconds);
 // The time and speedup of a saved job, and any reasons why the speedup was poor.

@@ -50,6 +50,7 @@ void add_commands(CLI::App& app, const Arguments& arguments) {
   add_get_command(app);
   add_usage_commands(app);
   add_profile_command(app);
+  add_dashboard_command(app);
   add_resume_command(app);
   add_module_commands(app);
   add_data_commands(app);

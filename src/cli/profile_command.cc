@@ -4,8 +4,7 @@
 #include "cli/commands.h"
 #include "cli/format.h"
 #include "cli/job_names.h"
-#include "cli/streams.h"
-#include "store/encoding.h"
+#include "cli/overview.h"
 
 namespace lazuli::cli {
 namespace {
@@ -16,32 +15,15 @@ struct ProfileOptions {
   bool json = false;
 };
 
-// What is no function is in brackets.
-std::vector<std::pair<std::string, double>> parts_of(const store::Stats& stats) {
-  std::vector<std::pair<std::string, double>> parts;
-  for (const store::Profile::Function& function : stats.profile().functions())
-    parts.emplace_back(function.name(), function.seconds());
-  parts.emplace_back("(other)", stats.profile().other_seconds());
-  parts.emplace_back("(collecting)", store::counter(stats, "collecting_seconds"));
-  parts.emplace_back("(communicating)", store::counter(stats, "communicating_seconds"));
-  std::erase_if(parts, [](const auto& part) { return part.second <= 0; });
-  return parts;
-}
-
 void profile(const ProfileOptions& options) {
   store::Client client(options.cluster.load());
   with_job(client, options.job, [&](const Hash& job) {
     store::require_single(job);
-    const auto parts = parts_of(client.status(job).stats());
-    double total = 0;
-    for (const auto& [name, time] : parts) total += time;
-    Table rows{{"SHARE", "TIME", "FUNCTION"}};
+    const std::vector<ProfilePart> parts = profile_parts(client.status(job).stats());
     Json json = Json::array();
-    for (const auto& [name, time] : parts) {
-      rows.push_back({fmt::format("{:4.1f}%", 100 * time / total), format_seconds(time), printable(name)});
-      json.push_back({{"function", name}, {"seconds", time}, {"share", time / total}});
-    }
-    options.json ? print_json(json) : print_table(rows);
+    for (const auto& [name, seconds, share] : parts)
+      json.push_back({{"function", name}, {"seconds", seconds}, {"share", share}});
+    options.json ? print_json(json) : print_table(profile_table(parts));
   });
 }
 

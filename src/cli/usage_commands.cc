@@ -8,15 +8,14 @@
 #include "cli/commands.h"
 #include "cli/exit.h"
 #include "cli/format.h"
+#include "cli/overview.h"
 #include "cli/streams.h"
 #include "store/client.h"
-#include "store/encoding.h"
 
 namespace lazuli::cli {
 namespace {
 
 constexpr Duration kRefreshInterval = 2s;
-constexpr size_t kShortIdDigits = 16;
 
 struct UsageOptions {
   ClusterOption cluster;
@@ -44,41 +43,6 @@ void usage(const UsageOptions& options) {
   warn_if_incomplete(found);
 }
 
-Table users_table(const store::Usage& found) {
-  struct Sums {
-    size_t running = 0;
-    size_t queued = 0;
-    double cpu_seconds = 0;
-    uint64_t live_bytes = 0;
-  };
-  std::map<std::string, Sums> users;
-  for (const store::JobStatus& job : found.unfinished()) {
-    Sums& sums = users[job.user()];
-    ++(job.state() == store::RUNNING ? sums.running : sums.queued);
-    sums.cpu_seconds += job.stats().cpu_seconds();
-    sums.live_bytes += job.progress().held_bytes();
-  }
-  Table rows{{"USER", "RUNNING", "QUEUED", "CPU", "LIVE"}};
-  for (const auto& [user, sums] : users) {
-    rows.push_back({printable(user), std::to_string(sums.running), std::to_string(sums.queued),
-                    format_seconds(sums.cpu_seconds), format_bytes(sums.live_bytes)});
-  }
-  return rows;
-}
-
-Table running_table(const store::Usage& found) {
-  Table rows{{"JOB", "USER", "NODES", "TIME", "CPU", "LIVE", "PROGRAM"}};
-  for (const store::JobStatus& job : found.unfinished()) {
-    if (job.state() != store::RUNNING) continue;
-    const bool is_own = !job.id().empty();
-    rows.push_back({is_own ? Hash::from_bytes(job.id()).hex().substr(0, kShortIdDigits) : "-",
-                    printable(job.user()), std::to_string(job.progress().nodes_working()),
-                    format_seconds(job.stats().run_seconds()), format_seconds(job.stats().cpu_seconds()),
-                    format_bytes(job.progress().held_bytes()), is_own ? printable(job.main_file()) : "-"});
-  }
-  return rows;
-}
-
 // Shortens the longest first.
 void fit_to_terminal(std::span<Table> tables, size_t other_lines) {
   winsize window{};
@@ -91,7 +55,7 @@ void fit_to_terminal(std::span<Table> tables, size_t other_lines) {
 
 void show_cluster(store::Client& client, bool redraws) {
   const store::Usage found = client.usage(store::GetUsage::UNFINISHED);
-  std::array tables{users_table(found), running_table(found), nodes_table(client.nodes().nodes)};
+  std::array tables{shares_table(found), running_table(found), nodes_table(client.nodes().nodes)};
   if (redraws) {
     fit_to_terminal(tables, found.is_incomplete() ? 1 : 0);
     print(kClearScreen);
