@@ -99,3 +99,8 @@ What stands in the way, as far as it was measured:
 - The heaps peaked at 428 GB, so half as many machines would have held it.
 
 At this rate 10^12 states, which is depth 45, would take about 4 TB of heap and 1.5 hours on the same cores.
+
+## The fourth question
+
+Do short jobs stay under 1 s at the slowest 1% on 300 nodes, beside a long search, while a tenth of the nodes fall silent? On one machine 300 busy nodes have a tenth of a core each, so that says nothing.
+And why do a table's nodes lose peers when nothing has failed? That has been seen only over real links. 38 machines of 8 cores are the fewest for the first, and will do for the second.
