@@ -24,11 +24,16 @@ def words_of(words: Words) -> "list[str]":
     return [text_of(word) for word in words]
 
 
+def source_of(value: Union[Word, Job]) -> str:
+    """A job, as data, is its output."""
+    return f"job:{value.id}" if isinstance(value, (Job, Sweep)) else text_of(value)
+
+
 def options_of(options: "dict[str, Any]") -> "list[str]":
     words = []
     for name, value in options.items():
         if isinstance(value, Mapping):
-            value = [f"{text_of(key)}={text_of(each)}" for key, each in value.items()]
+            value = [f"{text_of(key)}={source_of(each)}" for key, each in value.items()]
         flag = {"include": "-i", "extensions": "-X"}.get(name, "--" + OPTION_NAMES.get(name, name).replace("_", "-"))
         for word in [] if value is None else words_of(value):
             words += [f"{flag}={word}"] if word.startswith("-") and flag.startswith("--") else [flag, word]

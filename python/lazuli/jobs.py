@@ -7,7 +7,7 @@ import time
 from concurrent.futures import Future
 from typing import Any, Optional
 
-from .command import Command, Word
+from .command import Command, Word, text_of
 from .errors import Error, JobFailed
 
 LEAST_POLL_SECONDS = 0.01
@@ -64,6 +64,10 @@ class Job(Future[bytes], Named):
         """One that it wrote. It waits for the job."""
         self.result()
         return self._command.run("result", "--file", path, self.id)
+
+    def __truediv__(self, path: Word) -> str:
+        """Names a file that it will write, for another job's `data`."""
+        return f"job:{self.id}/{text_of(path)}"
 
     def _read_in_background(self) -> "Job":
         threading.Thread(target=self._read, name="lazuli-row", daemon=True).start()

@@ -68,8 +68,6 @@ struct ProgramOptions {
   // Likewise those that only pushed modules import.
   [[nodiscard]] syntax::Lookup lookup() const;
   [[nodiscard]] store::Versions versions() const;
-  // Of stored data. Version 0 is the newest.
-  [[nodiscard]] store::Versions data_versions() const;
   // By the names that the program knows them by.
   [[nodiscard]] std::map<std::string, std::shared_ptr<InputFile>> open_files() const;
 
@@ -127,8 +125,6 @@ CLI::Validator number_between(double least, double most);
 CLI::Option* add_size_option(CLI::App& parser, const std::string& name, uint64_t& bytes,
                              const std::string& help);
 CLI::Option* add_node_count_option(CLI::App& parser, size_t& count, const std::string& help);
-// Takes NAME or NAME=VERSION apart. The version is 0 if none is given. Throws ExitError.
-std::pair<std::string, uint64_t> parse_data_name(const std::string& text);
 // Throws ExitError.
 net::Address parse_address(const std::string& text);
 

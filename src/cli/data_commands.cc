@@ -5,6 +5,7 @@
 
 #include "base/descriptor.h"
 #include "cli/commands.h"
+#include "cli/data_names.h"
 #include "cli/exit.h"
 #include "cli/format.h"
 #include "cli/job_names.h"
@@ -25,8 +26,9 @@ struct DataOptions {
 };
 
 void put(const DataOptions& options) {
-  const auto [name, version] = parse_data_name(options.name);
-  if (version != 0) throw ExitError(kWrongUsage, "the store chooses the version: give only a name");
+  const std::string name = parse_data_name(options.name).name;
+  if (options.name.find('=') != std::string::npos)
+    throw ExitError(kWrongUsage, "the store chooses the version: give only a name");
   if (options.file.empty() == options.job.empty())
     throw ExitError(kWrongUsage, "give either FILE or --job JOB");
   store::Client client(options.cluster.load());
@@ -71,16 +73,18 @@ void show(const std::vector<store::DataVersion>& versions, bool as_json) {
 }
 
 void list_or_delete(const DataOptions& options) {
+  DataName wanted = options.name.empty() && !options.deletes ? DataName() : parse_data_name(options.name);
+  if (!wanted.job.empty()) throw ExitError(kWrongUsage, "a job's result is no stored data");
+  if (wanted.owner.empty()) wanted.owner = options.user;
   store::Client client(options.cluster.load());
-  if (options.name.empty() && !options.deletes) return show(client.list_data(), options.json);
-  const auto wanted = parse_data_name(options.name);
-  if (options.deletes && client.remove_data(wanted.first, wanted.second)) return;
+  if (options.deletes && client.remove_data(wanted.name, wanted.version, wanted.owner)) return;
   std::vector<store::DataVersion> versions;
-  if (!options.deletes) versions = client.list_data(wanted.first);
+  if (!options.deletes) versions = client.list_data(wanted.name);
   std::erase_if(versions, [&](const store::DataVersion& data) {
-    return wanted.second != 0 && data.version() != wanted.second;
+    return (wanted.version != 0 && data.version() != wanted.version) ||
+           (!wanted.owner.empty() && data.owner() != wanted.owner);
   });
-  if (versions.empty()) throw Error("there is no data {}", printable(options.name));
+  if (versions.empty() && !wanted.name.empty()) throw Error("there is no data {}", printable(options.name));
   show(versions, options.json);
 }
 
@@ -93,7 +97,7 @@ void add_data_commands(CLI::App& app) {
   putting.parser.add_option("NAME", putting.options->name, "What programs give to readFile")->required();
   putting.parser.add_option("FILE", putting.options->file, "The data, or - for standard input")
       ->check((CLI::ExistingFile | CLI::IsMember({"-"})).description(""));
-  putting.parser.add_option("--job", putting.options->job, "Store this job's result")->type_name("JOB");
+  putting.parser.add_option("--job", putting.options->job, "Store this job's output")->type_name("JOB");
   putting.parser.add_flag("--shared", putting.options->is_shared, "Let every user's jobs use this version");
   putting.parser.add_option("--user", putting.options->user, "With the cluster key: whose data it is")
       ->type_name("NAME");
@@ -103,6 +107,7 @@ void add_data_commands(CLI::App& app) {
                                      "  lazuli data\n  lazuli data --delete table=1", list_or_delete);
   listing.parser.add_option("NAME", listing.options->name, "Every version of NAME, or only NAME=VERSION");
   listing.parser.add_flag("--delete", listing.options->deletes, "Delete it. Jobs that have it keep it");
+  listing.parser.add_option("--user", listing.options->user, "Only this user's")->type_name("NAME");
   listing.parser.add_flag("--json", listing.options->json, "Print JSON");
   listing.options->cluster.add_to(listing.parser);
 }

@@ -5,7 +5,9 @@
 
 #include "base/descriptor.h"
 #include "cli/commands.h"
+#include "cli/data_names.h"
 #include "cli/exit.h"
+#include "cli/job_names.h"
 #include "cli/output_folder.h"
 #include "cli/streams.h"
 #include "code/code_place.h"
@@ -81,22 +83,30 @@ code::Executable build(const EvalOptions& options) {
                   result.error);
 }
 
+void read_data(store::Client& client, const DataName& data, const store::Client::Sink& sink) {
+  if (data.job.empty())
+    return client.read_data(client.find_data(data.name, data.version, data.owner), std::nullopt, sink);
+  const Hash job = find_source(client, data.job);
+  store::require_single(job);
+  client.wait(job);
+  const store::Manifest saved = client.saved(job);
+  data.path.empty() ? client.result(job, saved, sink) : client.file(job, saved.written(), data.path, sink);
+}
+
 // Into a file that has no name.
-std::shared_ptr<InputFile> download(const ClusterOption& cluster, const std::string& name, uint64_t version) {
+std::shared_ptr<InputFile> download(const ClusterOption& cluster, const DataName& data) {
   store::Client client(cluster.load());
-  const store::DataVersion data = client.find_data(name, version);
   std::string path = std::filesystem::temp_directory_path() / "lazuli-data-XXXXXX";
   const auto require = [&](bool is_done) {
     if (!is_done)
-      throw Error("cannot hold {} in a temporary file (set TMPDIR to choose where): {}", name,
+      throw Error("cannot hold {} in a temporary file (set TMPDIR to choose where): {}", data.name,
                   system_reason());
   };
   const Descriptor file(mkstemp(path.data()));
   require(file.valid());
   std::ofstream out(path, std::ios::binary);
   std::filesystem::remove(path);
-  client.read_data(data, std::nullopt,
-                   [&](std::string_view bytes) { require((out << bytes << std::flush).good()); });
+  read_data(client, data, [&](std::string_view bytes) { require((out << bytes << std::flush).good()); });
   return std::make_shared<InputFile>(fmt::format("/proc/self/fd/{}", file.get()), /*stays_open=*/true);
 }
 
@@ -115,8 +125,7 @@ void evaluate(const EvalOptions& options, const Arguments& arguments) {
                            .output = [&](std::string_view bytes) { splitter.append(bytes); },
                            .keeps_input = executable.mentions("Lazuli.Search.")};
   auto files = options.program.open_files();
-  for (const auto& [name, version] : options.program.data_versions())
-    files[name] = download(options.cluster, name, version);
+  for (const DataName& data : data_names(options.program)) files[data.name] = download(options.cluster, data);
   for (const auto& [name, file] : files) {
     settings.files.push_back(name);
     streams.files.push_back(file.get());

@@ -7,6 +7,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "cli/data_names.h"
 #include "cli/streams.h"
 #include "store/client.h"
 #include "store/encoding.h"
@@ -94,6 +95,9 @@ std::string progress_of(const store::JobStatus& status) {
   if (status.state() == store::HELD)
     return status.has_rows() ? "held, with " + rows_text(status.rows()) : "held, until it is released";
   if (status.state() != store::RUNNING) {
+    if (!progress.awaited_job().empty())
+      return "queued, until it has the result of job " +
+             Hash::from_bytes(progress.awaited_job()).hex().substr(0, kShortIdDigits);
     if (progress.awaits_nodes()) return "queued, out of memory until the nodes that are away return";
     if (progress.jobs_ahead() == 0) return "queued, until a node has room";
     return fmt::format("queued, behind {} of yours", count_of(progress.jobs_ahead(), "job"));
@@ -186,6 +190,9 @@ Json status_json(const store::JobStatus& status) {
   for (const store::ModuleVersion& module : status.pinned()) pinned[module.module()] = module.version();
   Json data = Json::object();
   for (const store::DataVersion& used : status.data()) data[used.name()] = used.version();
+  Json feeds = Json::object();
+  for (const store::Feed& feed : status.feeds())
+    feeds[feed.name()] = {{"job", Hash::from_bytes(feed.job()).hex()}, {"path", text_or_null(feed.path())}};
   const store::Progress& progress = status.progress();
   const store::SearchSoFar& search = status.stats().search();
   const Hash id = Hash::from_bytes(status.id());
@@ -211,9 +218,12 @@ Json status_json(const store::JobStatus& status) {
           {"file_bytes", status.file_bytes()},
           {"pinned", pinned},
           {"data", data},
+          {"data_from_jobs", feeds},
           {"progress",
            {{"nodes_working", progress.nodes_working()},
             {"jobs_ahead", progress.jobs_ahead()},
+            {"awaited_job",
+             progress.awaited_job().empty() ? Json() : Json(Hash::from_bytes(progress.awaited_job()).hex())},
             {"top_sparks", progress.top_sparks()},
             {"top_sparks_done", progress.top_sparks_done()},
             {"top_sparks_seconds_left",
@@ -258,6 +268,8 @@ Table facts_table(const store::JobStatus& status) {
 
 Table counters_table(const store::JobStatus& status) {
   Table rows;
+  for (const store::Feed& feed : status.feeds())
+    rows.push_back({"data", feed.name() + "=" + source_text(feed)});
   const Json stats = stats_json(status.stats());
   for (const auto& [name, value] : stats.items()) {
     if (!status.has_rows() || name == "compile_seconds" || name == "cpu_seconds")

@@ -82,8 +82,11 @@ void get_job(store::Client& client, const Hash& id, const fs::path& folder) {
   for (const store::AttachedFile& file : job.input().files())
     parts.emplace_back(files.attached.emplace_back(add_file(file.name())), file.size_bytes());
   parts.emplace_back(files.input, UINT64_MAX);
-  for (const store::DataVersion& data : job.data()) {
-    const fs::path& name = files.data.emplace_back(add_file(data.name()));
+  std::vector<store::DataVersion> all_data(job.data().begin(), job.data().end());
+  if (!job.feeds().empty()) std::ranges::copy(client.fed_data(id), std::back_inserter(all_data));
+  for (const store::DataVersion& data : all_data) {
+    const fs::path name = add_file(data.name());
+    files.data[data.name()] = {name, data.size_bytes()};
     client.read_data(data, id, [&](std::string_view bytes) { delivery.append(name, bytes); });
   }
   for (const store::Kernel& kernel : program.kernels())

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "cli/data_names.h"
 #include "cli/exit.h"
 #include "cli/format.h"
 #include "cli/job_names.h"
@@ -54,7 +55,9 @@ struct PruneOptions {
 
 void submit(const SubmitOptions& options, const Arguments& arguments) {
   store::Client client(options.cluster.load());
-  const Hash job = client.submit(options.job.submission(arguments));
+  store::Submission submission = options.job.submission(arguments);
+  submission.feeds = find_feeds(client, options.job.program);
+  const Hash job = client.submit(submission);
   print(job.hex() + '\n');
   tell_of_repeat(client, job, false);
 }

@@ -114,6 +114,20 @@ std::optional<Hash> find_job(store::Client& client, const std::string& name) {
   return only_one(list.jobs, "start with " + name);
 }
 
+Hash find_source(store::Client& client, const std::string& name) {
+  Hash found;
+  try {
+    with_job(client, name, [&](const Hash& job) { client.status(found = job); });
+  } catch (const Error& error) {
+    if (error.what() == store::deleted_job_message(found)) return found;
+    if (error.what() != store::no_such_job_message(printable(name))) throw;
+    const std::set<std::string> deleted = list_with_key(client, name).ids_of_deleted;
+    if (deleted.size() != 1) throw;
+    return Hash::from_bytes(*deleted.begin());
+  }
+  return found;
+}
+
 void with_job(store::Client& client, const std::string& name, const std::function<void(const Hash&)>& action,
               const std::string& heirs_key) {
   if (name.size() == kIdDigits && is_start_of_id(name)) {

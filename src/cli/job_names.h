@@ -20,4 +20,7 @@ std::optional<Hash> find_job(store::Client& client, const std::string& name);
 void with_job(store::Client& client, const std::string& name, const std::function<void(const Hash&)>& action,
               const std::string& heirs_key = {});
 
+// Likewise, but the job may have been deleted, since a submission that it fed may be repeated.
+Hash find_source(store::Client& client, const std::string& name);
+
 }  // namespace lazuli::cli

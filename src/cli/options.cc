@@ -7,6 +7,7 @@
 
 #include "base/descriptor.h"
 #include "cli/commands.h"
+#include "cli/data_names.h"
 #include "cli/exit.h"
 #include "cli/local_cluster.h"
 #include "cli/rows_file.h"
@@ -68,38 +69,15 @@ void ProgramOptions::add_to(CLI::App& parser) {
   parser.add_option("--file-as", renamed_files, "Attach the file at PATH, which the program reads as NAME")
       ->type_name("NAME PATH")
       ->allow_extra_args(false);
-  parser.add_option("--data", data, "Attach stored data, which the program can read with readFile NAME")
-      ->type_name("NAME[=VERSION]")
+  parser
+      .add_option("--data", data,
+                  "Attach stored data, or what a job will save, for the program to read with readFile NAME")
+      ->type_name("NAME[=VERSION|=job:JOB[/PATH]]")
       ->allow_extra_args(false);
   parser
       .add_option("--kernel", kernels, "Attach a WebAssembly program, which Control.Kernel can run as NAME")
       ->type_name("NAME=FILE")
       ->allow_extra_args(false);
-}
-
-std::pair<std::string, uint64_t> parse_data_name(const std::string& text) {
-  const size_t equals = text.find('=');
-  uint64_t version = 0;
-  if (text.empty() || equals == 0 ||
-      (equals != std::string::npos && (!absl::SimpleAtoi(text.substr(equals + 1), &version) || version == 0)))
-    throw ExitError(kWrongUsage, fmt::format("data is named as NAME or NAME=VERSION, not '{}'", text));
-  return {machine::attached_name(text.substr(0, equals)), version};
-}
-
-store::Versions ProgramOptions::data_versions() const {
-  store::Versions versions;
-  for (const std::string& text : data) {
-    const auto [name, version] = parse_data_name(text);
-    if (versions.try_emplace(name, version).first->second != version)
-      throw ExitError(kWrongUsage, fmt::format("--data gives two versions of {}", name));
-  }
-  std::vector<std::string> names = files;
-  for (const auto& [name, path] : renamed_files) names.push_back(name);
-  for (const std::string& name : names) {
-    if (versions.contains(machine::attached_name(name)))
-      throw ExitError(kWrongUsage, fmt::format("{} is attached both as a file and as data", name));
-  }
-  return versions;
 }
 
 std::map<std::string, std::shared_ptr<InputFile>> ProgramOptions::open_files() const {
@@ -211,7 +189,11 @@ store::Submission JobOptions::submission(const Arguments& arguments) const {
     };
   }
   if (rows_file) submission.rows = read_rows(*rows_file);
-  submission.data = program.data_versions();
+  for (const DataName& data : data_names(program)) {
+    if (!data.job.empty()) continue;
+    submission.data[data.name] = data.version;
+    submission.data_owners[data.name] = data.owner;
+  }
   submission.limits.set_priority(priority);
   submission.limits.set_memory_bytes(memory_bytes);
   submission.limits.set_seconds(seconds);

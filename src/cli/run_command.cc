@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "cli/commands.h"
+#include "cli/data_names.h"
 #include "cli/exit.h"
 #include "cli/format.h"
 #include "cli/output_folder.h"
@@ -100,7 +101,7 @@ store::JobStatus submit_and_wait(store::Client& client, const store::Submission&
 }
 
 void run(const RunOptions& options, const Arguments& arguments) {
-  const store::Submission submission = options.job.submission(arguments);
+  store::Submission submission = options.job.submission(arguments);
   if (options.cluster.given() && options.layout.given() && !options.quiet) {
     tell("{} is ignored: the job runs on the cluster {}.\n",
          options.layout.nodes > 0 ? "--nodes" : "--threads", options.cluster.path);
@@ -111,6 +112,7 @@ void run(const RunOptions& options, const Arguments& arguments) {
     temporary.emplace(LocalCluster::Shape{options.layout, options.server.arguments()}, throw_if_interrupted);
   }
   InterruptibleClient client(temporary ? temporary->config() : options.cluster.load());
+  submission.feeds = find_feeds(client, options.job.program);
   const store::JobStatus status = submit_and_wait(client, submission, temporary.has_value(), options.quiet);
   const Hash job = Hash::from_bytes(status.id());
   tell("{}", status.stats().log());

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "cli/data_names.h"
 #include "cli/format.h"
 #include "store/limits.h"
 #include "syntax/characters.h"
@@ -64,17 +65,20 @@ std::string run_script(const Hash& id, const store::JobRecord& job, const JobFil
   };
   for (int i = 0; i < job.input().files_size(); ++i)
     attach(job.input().files(i).name(), files.attached.at(i));
-  // Files count as input, and stored data does not. Its name and version mean the same bytes for ever.
+  // Files count as input, and data does not. A feed that has not come yet has no file.
   uint64_t input_bytes = job.input().size_bytes();
-  for (int i = 0; i < job.data_size(); ++i) {
-    const store::DataVersion& data = job.data(i);
-    if (input_bytes + data.size_bytes() <= store::kMaxInputBytes) {
-      input_bytes += data.size_bytes();
-      attach(data.name(), files.data.at(i));
+  const auto attach_data = [&](const std::string& name, const std::string& source) {
+    const auto file = files.data.find(name);
+    if (file != files.data.end() && input_bytes + file->second.second <= store::kMaxInputBytes) {
+      input_bytes += file->second.second;
+      attach(name, file->second.first);
     } else {
-      command += fmt::format(" --data {}={}", name_word(data.name()), data.version());
+      command += fmt::format(" --data {}={}", name_word(name), shell_word(source));
     }
-  }
+  };
+  for (const store::DataVersion& data : job.data())
+    attach_data(data.name(), fmt::format("user:{}/{}", data.owner(), data.version()));
+  for (const store::Feed& feed : job.feeds()) attach_data(feed.name(), source_text(feed));
   for (const auto& [name, path] : files.kernels)
     command += fmt::format(" {}{}", shell_word("--kernel=" + name + "="), script_path(path));
   if (job.has_rows()) command += " --each " + script_path(files.rows);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -15,9 +16,9 @@ struct JobFiles {
   std::filesystem::path input;
   std::filesystem::path main;
   std::vector<std::filesystem::path> attached;
-  std::vector<std::filesystem::path> data;
-  std::vector<std::pair<std::string, std::filesystem::path>> kernels;  // With their names.
-  std::filesystem::path rows;                                          // Of a sweep.
+  std::map<std::string, std::pair<std::filesystem::path, uint64_t>> data;  // With sizes, by name.
+  std::vector<std::pair<std::string, std::filesystem::path>> kernels;      // With their names.
+  std::filesystem::path rows;                                              // Of a sweep.
 };
 
 // It attaches each file under the name that the program knows, wherever it had to be written.

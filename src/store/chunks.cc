@@ -52,6 +52,15 @@ uint64_t file_bytes_of(const Manifest& manifest) {
   return bytes;
 }
 
+std::optional<Files> only_file(Files files, const std::string& path) {
+  auto& list = *files.mutable_list();
+  const auto found = std::ranges::find(list, path, &Files::File::path);
+  if (found == list.end()) return std::nullopt;
+  list.SwapElements(0, static_cast<int>(found - list.begin()));
+  list.DeleteSubrange(1, list.size() - 1);
+  return files;
+}
+
 Manifest pages_of(const Files& files) {
   const Manifest& all = files.pages();
   std::vector<bool> is_wanted(all.chunks_size() + 1);

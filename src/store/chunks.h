@@ -4,6 +4,7 @@
 // the stored length tells which it is. Its name is the hash of what is stored.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,8 @@ inline uint64_t stream_bytes_of(const Manifest& manifest) {
 }
 uint64_t file_bytes_of(const Manifest& manifest);
 
+// Leaves out all others. Nothing if there is none with that path.
+std::optional<Files> only_file(Files files, const std::string& path);
 // Only the pages in which those files have pieces.
 Manifest pages_of(const Files& files);
 

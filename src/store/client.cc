@@ -33,6 +33,7 @@ std::string_view failure_kind(const JobStatus& status) {
   const std::string& error = status.error();
   if (error.starts_with(kOutOfTimeMessage)) return "time";
   if (error.starts_with(kOutOfProcessorTimeMessage)) return "cpu";
+  if (error.starts_with(kDependencyMessage)) return "dependency";
   if (error.starts_with(kOutOfMemoryMessage)) return "memory";
   return error.starts_with(kOutOfDiskMessage) || error.starts_with(kLargeResultMessage) ? "quota" : "cluster";
 }
@@ -149,16 +150,12 @@ void Client::result(const Hash& job, const Manifest& saved, const Sink& sink) {
 }
 
 void Client::file(const Hash& job, Files files, const std::string& path, const Sink& sink) {
-  const auto found = std::ranges::find(files.list(), path, &Files::File::path);
-  if (found == files.list().end())
-    reject("job {} wrote no file \"{}\": `--files` lists them", job.hex(), path);
-  const Files::File wanted = *found;  // NOLINT(performance-unnecessary-copy-initialization): the list goes
-  files.clear_list();
-  *files.add_list() = wanted;
+  const std::optional<Files> only = only_file(std::move(files), path);
+  if (!only) reject("job {} wrote no file \"{}\": `--files` lists them", job.hex(), path);
   Spool spool;
-  pages(job, files, [&](std::string_view page) {
+  pages(job, *only, [&](std::string_view page) {
     for_each_piece(page, [&](uint32_t number, std::string_view bytes) {
-      if (number == wanted.number()) spool.append(bytes);
+      if (number == only->list(0).number()) spool.append(bytes);
     });
   });
   spool.replay(sink);
@@ -198,8 +195,15 @@ void Client::input(const Hash& job, const Manifest& manifest, const Sink& sink) 
 
 DataVersion Client::put(const NewData& data) { return impl_->run(impl_->session().put(data)); }
 
-DataVersion Client::find_data(const std::string& name, uint64_t version) {
-  return impl_->run(impl_->session().find_data(name, version, {}));
+DataVersion Client::find_data(const std::string& name, uint64_t version, const std::string& owner) {
+  return impl_->run(impl_->session().find_data(name, version, {}, owner));
+}
+
+std::vector<DataVersion> Client::fed_data(const Hash& job) {
+  Request request;
+  request.mutable_get_job()->set_job(bytes_of(job));
+  const Reply reply = impl_->ask(request);
+  return {reply.data_versions().begin(), reply.data_versions().end()};
 }
 
 std::vector<DataVersion> Client::list_data(const std::string& name) {
@@ -213,8 +217,8 @@ void Client::read_data(const DataVersion& data, const std::optional<Hash>& job, 
   impl_->run(impl_->session().read_data(data, job, sink));
 }
 
-bool Client::remove_data(const std::string& name, uint64_t version) {
-  return impl_->run(impl_->session().remove_data(name, version));
+bool Client::remove_data(const std::string& name, uint64_t version, const std::string& user) {
+  return impl_->run(impl_->session().remove_data(name, version, user));
 }
 
 JobList Client::list(const JobFilter& filter) { return impl_->run(impl_->session().list(filter)); }

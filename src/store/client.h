@@ -68,7 +68,7 @@ struct JobList {
 // "queued", "running", "saved", "failed", "cancelled" or "held".
 std::string_view state_name(JobState state);
 
-// "error", "time", "cpu", "memory", "quota" or "cluster". Empty unless the job has failed.
+// "error", "time", "cpu", "memory", "quota", "dependency" or "cluster". Empty unless the job has failed.
 std::string_view failure_kind(const JobStatus& status);
 
 // Throws StoreError (kRejected) if the id is a sweep's.
@@ -147,14 +147,17 @@ class Client {
 
   // Returns once a majority has stored it.
   DataVersion put(const NewData& data);
-  // What a job of the user's would get. Version 0 is the newest.
-  DataVersion find_data(const std::string& name, uint64_t version);
+  // What a job of the user's would get. Version 0 is the newest. The owner may be empty.
+  DataVersion find_data(const std::string& name, uint64_t version, const std::string& owner);
+  // The copies that the job has so far of other jobs' results.
+  std::vector<DataVersion> fed_data(const Hash& job);
   // Every version that the user may use, of one name or of all, oldest first.
   std::vector<DataVersion> list_data(const std::string& name = {});
   // Gives each piece, checked, as it comes. Through a job that has it, it can be read after its deletion.
   void read_data(const DataVersion& data, const std::optional<Hash>& job, const Sink& sink);
-  // Version 0 means all, with those of puts that may yet land. Returns false if there was none.
-  bool remove_data(const std::string& name, uint64_t version);
+  // Version 0 means all, with those of puts that may yet land. Returns false if there was none. `user` is as
+  // in Submission.
+  bool remove_data(const std::string& name, uint64_t version, const std::string& user);
 
   // These need the cluster key. add_user returns the identity for Credential::for_user, and revokes any
   // earlier credential of that name.

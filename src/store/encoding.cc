@@ -5,6 +5,7 @@
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/bytes.h"
 #include "store/limits.h"
@@ -59,6 +60,38 @@ Hash with_kernels(const Hash& plain, const Program& program) {
     out.sized(kernel.module());
   }
   return Hash::of(out.view());
+}
+
+// Likewise.
+Hash with_feeds(const Hash& plain, const Commit& commit) {
+  if (commit.feeds().empty()) return plain;
+  ByteWriter out;
+  out.word(UINT64_MAX);
+  out.word(UINT64_MAX - 1);
+  out.hash(plain);
+  for (const Feed& feed : commit.feeds()) {
+    out.sized(feed.name());
+    out.sized(feed.job());
+    out.sized(feed.path());
+  }
+  return Hash::of(out.view());
+}
+
+void check_data_name(const std::string& name) {
+  check_size("the name has", name.size(), kMaxKeyBytes);
+  if (name.empty() || name.find('=') != std::string::npos || has_control_character(name))
+    reject("a name for data cannot be empty, or contain = or a control character");
+}
+
+void check_feeds(const Commit& commit) {
+  std::set<std::string_view> names;
+  for (const DataVersion& data : commit.data()) names.insert(data.name());
+  for (const Feed& feed : commit.feeds()) {
+    check_data_name(feed.name());
+    check_size("the path has", feed.path().size(), kMaxPathBytes);
+    if (feed.job().size() != sizeof(Hash) || !names.insert(feed.name()).second)
+      refuse("the job's data is malformed");
+  }
 }
 
 }  // namespace
@@ -118,7 +151,7 @@ Hash content_of(std::string_view user, const Commit& commit) {
     out.sized(data.name());
     out.varint(data.version());
   }
-  return with_kernels(Hash::of(out.view()), commit.program());
+  return with_feeds(with_kernels(Hash::of(out.view()), commit.program()), commit);
 }
 
 void check_limits(const Program& program) {
@@ -139,17 +172,15 @@ void check_limits(const Commit& commit) {
   check_size("the label has", commit.label().size(), kMaxKeyBytes);
   check_shape(commit.input());
   if (commit.has_rows()) check_shape(commit.rows());
-  if (static_cast<size_t>(commit.data_size()) > kMaxDataOfJob)
-    refuse("the job has {} names of data, and the limit is {}", commit.data_size(), kMaxDataOfJob);
+  if (const size_t names = commit.data_size() + commit.feeds_size(); names > kMaxDataOfJob)
+    refuse("the job has {} names of data, and the limit is {}", names, kMaxDataOfJob);
+  check_feeds(commit);
   if (std::ranges::count(commit.data(), 0U, &DataVersion::version) > 0)
     refuse("the job's data has no version");
 }
 
 void check_limits(const DataRequest::Put& put) {
-  const std::string& name = put.name();
-  check_size("the name has", name.size(), kMaxKeyBytes);
-  if (name.empty() || name.find('=') != std::string::npos || has_control_character(name))
-    reject("a name for data cannot be empty, or contain = or a control character");
+  check_data_name(put.name());
   check_shape(put.manifest());
 }
 

@@ -40,8 +40,8 @@ inline std::string no_such_job_message(const std::string& name) { return "there 
 inline std::string deleted_job_message(const Hash& id) { return "job " + id.hex() + " has been deleted"; }
 
 Hash program_hash(const Program& program);
-// A function of the user, the key, the program, the arguments, any rows, the input's bytes and the data's
-// versions.
+// A function of the user, the key, the program, the arguments, any rows, the input's bytes, the data's
+// versions and the feeds.
 Hash content_of(std::string_view user, const Commit& commit);
 // That, unless the commit has an origin: see Note [Repeats].
 Hash job_id(std::string_view user, const Commit& commit);

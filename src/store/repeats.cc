@@ -86,7 +86,8 @@ bool has_asked_versions(const JobRecord& job, const Commit& repeat) {
     return found == job.pinned().end() || found->version() == pin.version();
   };
   const auto is_asked = [](const DataVersion& data, const DataVersion& asked) {
-    return data.name() == asked.name() && (asked.version() == 0 || data.version() == asked.version());
+    return data.name() == asked.name() && (asked.owner().empty() || data.owner() == asked.owner()) &&
+           (asked.version() == 0 || data.version() == asked.version());
   };
   return std::ranges::all_of(repeat.pins(), is_met) &&
          std::ranges::equal(job.data(), repeat.asked_data(), is_asked);

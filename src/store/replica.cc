@@ -25,6 +25,7 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
       ledger_(disk, settings.cluster, executor_, random_, settings.broken,
               [this](const Record& record) {
                 dispatcher_.on_stored(record);
+                feeder_.on_stored(record);
                 allowances_.on_stored(record);
                 shares_.on_stored();
                 index_.on_stored();
@@ -48,7 +49,7 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
       roster_(rpc_, peers_, ledger_),
       shares_(executor_, ledger_, merger_, allowances_),
       code_(rpc_, peers_, quorum_, compiler),
-      dispatcher_(rpc_, peers_, ledger_, merger_, quorum_, roster_, code_),
+      dispatcher_(rpc_, peers_, ledger_, merger_, quorum_, roster_, code_, feeder_),
       modules_(ledger_, merger_, quorum_, compiler),
       pushes_(ledger_, quorum_, {quorum_, executor_, random_}, code_, modules_, clock_),
       users_(executor_, random_, ledger_, merger_, quorum_, dispatcher_, pushes_, data_, allowances_),
@@ -253,7 +254,8 @@ Reply Replica::find_gone_data(const Keys& folders) {
   for (const std::string& bytes : folders.keys()) {
     const Hash folder = Hash::from_bytes(bytes);
     if (ledger_.has(Kind::kTombstone, folder) ||
-        (merger_.merged() && !ledger_.has(Kind::kUpload, folder) && !ledger_.has(Kind::kDecision, folder)))
+        (merger_.merged() && !ledger_.has(Kind::kUpload, folder) && !ledger_.has(Kind::kDecision, folder) &&
+         !ledger_.has(Kind::kJob, folder)))
       reply.add_data(bytes);
   }
   return reply;

@@ -80,6 +80,13 @@ class Replica : public net::Process {
   JobIndex index_{executor_, ledger_, quorum_};
   WitnessService witnesses_{executor_, ledger_, quorum_, loss_alarm_};
   CodeService code_;
+  Feeder feeder_{executor_,
+                 peers_,
+                 ledger_,
+                 merger_,
+                 quorum_,
+                 shares_,
+                 [this](const Hash& job) { dispatcher_.on_hold(job); }};
   Dispatcher dispatcher_;
   ModuleService modules_;
   PushService pushes_;

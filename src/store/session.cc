@@ -68,8 +68,8 @@ Task<Reply> Session::ask(Request request) {
 Task<bool> Session::prepare(const Submission& submission, Commit& commit) {
   Request prepare;
   *prepare.mutable_prepare() = co_await lock(submission.program, submission.versions);
-  for (const auto& [name, version] : submission.data)
-    *commit.add_data() = co_await find_data(name, version, submission.user);
+  for (const DataVersion& asked : commit.asked_data())
+    *commit.add_data() = co_await find_data(asked.name(), asked.version(), submission.user, asked.owner());
   const Reply prepared = co_await ask(std::move(prepare));
   commit.mutable_program()->mutable_sources()->MergeFrom(prepared.pushed_sources());
   commit.set_compile_seconds(prepared.compile_seconds());
@@ -91,7 +91,9 @@ Task<Hash> Session::submit(Submission submission, std::string user) {
     DataVersion& asked = *commit.add_asked_data();
     asked.set_name(name);
     asked.set_version(version);
+    asked.set_owner(submission.data_owners[name]);
   }
+  commit.mutable_feeds()->Assign(submission.feeds.begin(), submission.feeds.end());
   for (const auto& [module, version] : submission.versions) {
     ModuleVersion& pin = *commit.add_pins();
     pin.set_module(module);

@@ -53,9 +53,9 @@ class Session : public net::Process {
                                         packages::CabalFile cabal = {});
   Task<Program> resolve(Program program, Versions pins);
   Task<DataVersion> put(NewData data);
-  Task<DataVersion> find_data(std::string name, uint64_t version, std::string user);
+  Task<DataVersion> find_data(std::string name, uint64_t version, std::string user, std::string owner = {});
   Task<> read_data(DataVersion data, std::optional<Hash> job, Client::Sink sink);
-  Task<bool> remove_data(std::string name, uint64_t version);
+  Task<bool> remove_data(std::string name, uint64_t version, std::string user = {});
   Task<> remove(Hash job);
   Task<size_t> prune(Duration age);
   Task<> sweep_uploads(Duration age);

@@ -65,16 +65,19 @@ Task<Manifest> Session::copy_result(Hash job, std::string nonce) {
   co_return manifest;
 }
 
-Task<DataVersion> Session::find_data(std::string name, uint64_t version, std::string user) {
+Task<DataVersion> Session::find_data(std::string name, uint64_t version, std::string user,
+                                     std::string owner) {
   Request request;
   request.mutable_data()->set_user(std::move(user));
   request.mutable_data()->mutable_find()->set_name(std::move(name));
   request.mutable_data()->mutable_find()->set_version(version);
+  request.mutable_data()->mutable_find()->set_owner(std::move(owner));
   co_return (co_await ask(std::move(request))).data_versions(0);
 }
 
-Task<bool> Session::remove_data(std::string name, uint64_t version) {
+Task<bool> Session::remove_data(std::string name, uint64_t version, std::string user) {
   Request request;
+  request.mutable_data()->set_user(std::move(user));
   request.mutable_data()->set_list(name);
   request.mutable_data()->set_lists_pending(true);
   request.mutable_data()->set_version_to_remove(version);

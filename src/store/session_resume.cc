@@ -39,6 +39,7 @@ Task<Hash> Session::resume(Hash job, JobLimits limits, std::string key) {
   *commit.mutable_input() = old.input();
   *commit.mutable_data() = old.data();
   *commit.mutable_asked_data() = old.data();
+  *commit.mutable_feeds() = old.feeds();
   commit.mutable_input()->set_folder(nonce);
   *commit.mutable_limits() = limits;
   commit.mutable_limits()->set_memory_bytes(old.limits().memory_bytes());

@@ -27,6 +27,7 @@ inline constexpr std::string_view kOutOfProcessorTimeMessage = "out of processor
 inline constexpr std::string_view kOutOfMemoryMessage = "out of memory";
 inline constexpr std::string_view kOutOfDiskMessage = "out of disk";
 inline constexpr std::string_view kLargeResultMessage = "the result is over the limit";
+inline constexpr std::string_view kDependencyMessage = "its data is missing: ";
 
 class StoreError : public Error {
  public:

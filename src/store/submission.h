@@ -27,8 +27,10 @@ struct Submission {
   std::vector<Row> rows;  // If there are any, it is a sweep.
   // Called only if the compiled program can use its input. Unset means an empty input.
   Reader read_input;
-  std::map<std::string, Reader> files;  // By name.
-  Versions data;                        // Stored data to attach. Version 0 is the newest.
+  std::map<std::string, Reader> files;             // By name.
+  Versions data;                                   // Stored data to attach. Version 0 is the newest.
+  std::map<std::string, std::string> data_owners;  // For those of its names that say whose they mean.
+  std::vector<Feed> feeds;                         // In the order of their names.
   // As far as they are known beforehand, so that a refusal need not wait for the upload.
   uint64_t input_bytes = 0;
   uint64_t file_bytes = 0;

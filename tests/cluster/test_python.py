@@ -83,6 +83,14 @@ def test_rows_end_one_by_one_whatever_the_others_do(client, cluster, program):
     rows.delete()
 
 
+def test_a_job_is_data_for_another(client, cluster, program):
+    lab = client.Cluster(cluster.folder)
+    first = lab.submit(program('main = putStr "one" >> writeFile "d/f" "two"\n', "First.hs"))
+    reader = program('main = mapM readFile ["a", "b"] >>= print\n')
+    assert lab.submit(reader, data={"a": first, "b": first / "d/f"}).result(timeout=90) == b'["one","two"]\n'
+    assert lab.submit(reader, data={"a": first, "b": first / "none"}).exception(timeout=90).kind == "dependency"
+
+
 def test_futures_outlast_an_outage(client, make_cluster, program):
     cluster = make_cluster(1)
     lab, source = client.Cluster(cluster.folder), program(ROWS)

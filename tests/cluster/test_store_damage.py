@@ -259,7 +259,7 @@ def test_a_damaged_version_is_mended_in_place(replicas, at, bit):
         data[at] ^= bit
     replicas.replica(0)
     wait_for(lambda: MERGED in replicas.log(0) or replicas.processes[0].poll() is not None, "the replica")
-    assert sql(replicas.file(0), "PRAGMA user_version") == [(6,)]
+    assert sql(replicas.file(0), "PRAGMA user_version") == [(7,)]
     assert replicas.records(0) >= held and not list(replicas.data(0).glob("damaged*"))
 
 

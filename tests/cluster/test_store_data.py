@@ -128,7 +128,7 @@ def test_only_shared_data_serves_other_users(replicas, reading):
     ada.ok("put", "t", "-", input=b"mine")
     assert listed(bob) == []
     for command in ("submit", "eval"):
-        assert "not shared" in bob.fails(1, command, *reading("t"))
+        assert "there is no data t" in bob.fails(1, command, *reading("t"))
     ada.ok("put", "--shared", "t", "-", input=b"ours")
     assert (listed(bob), listed(replicas)) == ([("t", 2)], [("t", 1), ("t", 2)])
     assert "not shared" in bob.fails(1, "submit", *reading("t=1"))

@@ -36,7 +36,7 @@ def old_store(tmp_path, commit):
 
 
 @pytest.mark.parametrize("commit", ["cb4f119", "c0a3d64", "9238bc0", "80d3484f", "cd8af6dc", "50b750d0", "919a7fb4",
-                                    "56b48a26"])
+                                    "56b48a26", "13e8dba7"])
 def test_an_old_store_opens_whole(tmp_path, program, commit):
     replicas, ada, facts = old_store(tmp_path, commit)
     held = replicas.records(0)
@@ -51,7 +51,7 @@ def test_an_old_store_opens_whole(tmp_path, program, commit):
             time.sleep(milliseconds / 1000)
             replicas.stop(*ALL, how=signal.SIGKILL)
         replicas.up(*ALL)
-        wait_for(lambda: all(sql(replicas.file(number), "PRAGMA user_version") == [(6,)] for number in ALL),
+        wait_for(lambda: all(sql(replicas.file(number), "PRAGMA user_version") == [(7,)] for number in ALL),
                  "a version that earlier releases refuse")
         replicas.stop(*ALL, how=signal.SIGKILL)
         replicas.up(*ALL)
@@ -85,6 +85,25 @@ def test_an_old_store_opens_whole(tmp_path, program, commit):
         assert ada.ok("run", program("import Rate\nmain = print rate\n")) == "2\n"
         assert json.loads(replicas.ok("user", "list", "--json")) == [
             {"name": "ada", "revoked": False}, {"name": "bob", "revoked": True}]
+    finally:
+        replicas.stop(*replicas.processes, how=signal.SIGKILL)
+
+
+def test_old_names_and_old_results_serve_the_new_kinds_of_data(tmp_path, program):
+    replicas, ada, _ = old_store(tmp_path, "13e8dba7")
+    main = program("import System.Environment\nmain = getArgs >>= mapM_ (\\name -> readFile name >>= putStr)\n")
+    try:
+        replicas.up(*ALL)
+        replicas.ok("cancel", *replicas.ok("jobs", "--ids", "--state=queued,running").split())
+        replicas.node()
+        replicas.ok("user", "add", "eve", "--output", tmp_path / "eve.toml")
+        eve = Lazuli(LAZULI_CLUSTER=tmp_path / "eve.toml")
+        assert eve.ok("put", "table", "-", input=b"eve's\n") == "table=1\n"
+        assert eve.ok("run", "--data=table", "--data=common", main, "--", "table", "common") == "eve's\ncommon\n"
+        assert "belongs to ada" in eve.fails(1, "put", "--shared", "table", "-")
+        assert ada.ok("put", "common", "-", input=b"second\n") == "common=2\n"
+        assert ada.ok("run", "--data=a=job:rows:2", "--data=b=job:writer/a/b", "--data=common=1", main,
+                      "--", "a", "b", "common") == "b c\nwritten\ncommon\n"
     finally:
         replicas.stop(*replicas.processes, how=signal.SIGKILL)
 

@@ -375,6 +375,7 @@ def summary(record):
         "results_read": sum(event.code == 0 for event in record.of(*READING)),
         "not_trivial": len({event.job for event in record.of("submit") if event.job and event.task != TRIVIAL_NAME}),
         "rows_read": sum(event.code == 0 and ":" in event.key for event in record.of("result")),
+        "fed": sum(event.code == 0 and event.task.startswith("fed-") for event in record.of("result")),
         "previews": sum(event.output_bytes > 0 for event in record.of("watch")),
         **{f"{kind}s": sum(event.code == 0 for event in record.of(kind)) for kind in ("get", "put", "resume", "hold")},
         **{f"with_{counter}": len({event.job for event in last if event.counters.get(counter)})

@@ -1,4 +1,4 @@
-"""A client that stores data, and holds and resumes jobs. It deletes what an acknowledged job rests on."""
+"""A client that stores data, chains jobs, and holds and resumes them. It deletes what an acknowledged job rests on."""
 
 import json
 import random
@@ -8,7 +8,7 @@ from pathlib import Path
 
 from history import REFUSED, UNKNOWN, digest
 from recorder import UNFINISHED, Job
-from tasks import TRIVIAL, data_task, mirror_of, random_rows
+from tasks import FAILING, TRIVIAL, data_task, fed_task, files, mirror_of, random_rows
 
 PAUSE_SECONDS = 0.3
 # Within a record, in one chunk, and in three.
@@ -72,6 +72,18 @@ class Curator:
             self.recorder.known.append(job)
         self.list_versions()
 
+    def chain_jobs(self):
+        """The source is deleted as soon as it has ended, whether or not the other has begun."""
+        tasks = [mirror_of(random_rows(self.chance.choice(ROWS))), files(200), FAILING]
+        source = self.submit(self.chance.choice(tasks))
+        if source.id:
+            job = self.submit(fed_task(source.id, source.task))
+            self.recorder.result(source, "--wait")
+            if job.id and self.chance.random() < 0.7:
+                self.recorder.delete(source)
+            self.recorder.known.append(job)
+        self.recorder.known.append(source)
+
     def resume_a_job(self):
         old = self.submit(self.chance.choice([task for task in self.recorder.tasks if not task.options] or [TRIVIAL]))
         status = self.recorder.status(old)
@@ -105,6 +117,6 @@ class Curator:
 
     def work(self):
         while not self.recorder.is_healed() and not self.recorder.hung:
-            self.chance.choice([self.use_data, self.resume_a_job, self.hold_a_job])()
+            self.chance.choice([self.use_data, self.chain_jobs, self.resume_a_job, self.hold_a_job])()
             time.sleep(PAUSE_SECONDS)
         self.list_versions()

@@ -9,7 +9,7 @@ from pathlib import Path
 from curator import Curator
 from history import Event, digest
 from recorder import UNFINISHED, Job
-from tasks import MIXED, Task, lines, squares
+from tasks import FAILING, MIXED, Task, lines, squares
 
 PAUSE_SECONDS = 0.2
 # Only the larger runs in batches.
@@ -18,7 +18,6 @@ ROWS_FOLLOWED = 4
 QUICK = [squares("squares", 0), squares("squares", 1)]
 # One with a chunk, and one that outlasts a batch.
 RARE = [squares("squares", 3), squares("slowly", 200)]
-FAILING = Task("error", MIXED, ["error", "2"], right_output=lines([1]), right_error="item 2 is bad")
 
 
 class Sweeper(Curator):

@@ -105,7 +105,16 @@ def files(rows):
     return replace(task, right_files=(("0", b"".join(mirrored[1::2])), ("1", b"".join(mirrored[::2]))))
 
 
+def fed_task(job, source):
+    """Mirrors that job's last file, or else its output."""
+    path, text = source.right_files[-1] if source.right_files else ("", source.right_output)
+    return Task(f"fed-{source.name}", MIXED, ["file:fed", "8"], options=("--data", f"fed=job:{job}/{path}".rstrip("/")),
+                right_output=b"" if source.right_error else b"".join(row[::-1] + b"\n" for row in text.splitlines()),
+                right_error=source.right_error)
+
+
 TRIVIAL = mirror(2)
+FAILING = Task("error", MIXED, ["error", "2"], right_output=lines([1]), right_error="item 2 is bad")
 
 
 def mixed_tasks(folder):

@@ -26,8 +26,9 @@
 // above.
 //
 // Note [Handing over]
-// A removal is a job's tombstone or a user's record. To show a job, or to admit a user, is to deny one. Such
-// a write counts only on lives that are merged, or are witnesses of the job.
+// A removal is a job's tombstone or a user's record. To show a job, or to admit a user, is to deny one. So
+// it is with a source's mark, which a deletion denies. Such a write counts only on lives that are merged, or
+// are witnesses of the job.
 //
 // A replica that is told to stop retires: it acknowledges nothing more. A peer that then pulls from it, while
 // both are merged, is its heir. No later life of the one that left is merged until it has read from the heir,

@@ -11,7 +11,7 @@ namespace lazuli::store {
 
 // Every record of an earlier version means the same in this one. So a folder is migrated by raising its
 // version, in the note and in the file's header at once, with the first write after it is known to be ours.
-inline constexpr uint32_t kStoreFormatVersion = 6;
+inline constexpr uint32_t kStoreFormatVersion = 7;
 
 // Nothing if there is none, or more than one bit of it is wrong.
 std::optional<DiskNote> read_note(std::string stored);

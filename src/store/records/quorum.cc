@@ -18,7 +18,8 @@ constexpr size_t kWriteBackBytes = size_t{1} << 20;
 // Nothing unless the record is a removal: see Note [Handing over].
 std::optional<std::set<uint64_t>> witnesses_of_removal(const Record& record) {
   if (kind_of(record.key()) == Kind::kUser) return std::set<uint64_t>();
-  if (kind_of(record.key()) != Kind::kTombstone) return std::nullopt;
+  if (kind_of(record.key()) != Kind::kTombstone && kind_of(record.key()) != Kind::kSource)
+    return std::nullopt;
   const auto remains = decode<JobRecord>(record.value());
   if (remains.user().empty()) return std::nullopt;
   return std::set(remains.witnesses().begin(), remains.witnesses().end());

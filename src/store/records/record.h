@@ -39,6 +39,8 @@ enum class Kind : char {  // Folder          Suffix            Rank            V
   kSerial = 'S',          // user's name, or job               the last given out
   kAllowance = 'G',       // user's name     a part            serial          Allowance
   kHold = 'Y',            // job                               2 serial + held
+  kFeed = 'F',            // job             the name's hash   0               DataVersion
+  kSource = 'Q',          // job                               0               A job's user, witnesses: see Note [Feeds]
   kMark = 'H',            // Only release 0.5.0 wrote these, and nothing reads them.
   kEpoch = 'E',           // 0                                 a time: see Note [Clocks]
 };
@@ -47,7 +49,7 @@ enum class Kind : char {  // Folder          Suffix            Rank            V
 inline constexpr std::array kBuriedKinds = {
     Kind::kJob,      Kind::kProgram, Kind::kLease,   Kind::kOutcome,     Kind::kTrace,    Kind::kPreview,
     Kind::kChunk,    Kind::kUpload,  Kind::kPromise, Kind::kJobProposal, Kind::kProposal, Kind::kDecision,
-    Kind::kSnapshot, Kind::kPrinted, Kind::kHold,    Kind::kSerial};
+    Kind::kSnapshot, Kind::kPrinted, Kind::kHold,    Kind::kSerial,      Kind::kFeed,     Kind::kSource};
 
 inline std::string prefix_of(Kind kind) { return {static_cast<char>(kind)}; }
 std::string key_of(Kind kind, const Hash& folder, std::string_view suffix = {});

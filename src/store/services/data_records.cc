@@ -20,8 +20,13 @@ std::vector<Hash> jobs_in(std::string_view list) {
 
 }  // namespace
 
+Hash series_id(const DataVersion& data, std::string_view suffix) {
+  const std::string start = data.is_in_own_names() ? "=data of " + data.owner() : "=data";
+  return Hash::of(fmt::format("{}/{}{}", start, data.name(), suffix));
+}
+
 std::string data_key(const DataVersion& data) {
-  return key_of(Kind::kData, data_name_id(data.name()), Hash::of(std::to_string(data.version())).view());
+  return key_of(Kind::kData, series_id(data), Hash::of(std::to_string(data.version())).view());
 }
 
 Record data_record(const DataVersion& data, uint64_t rank) {

@@ -19,8 +19,17 @@ namespace lazuli::store {
 
 inline constexpr uint64_t kDeletedData = 1;  // A rank.
 
-// The folder of a name's records, and the question of who owns it. No module's name has an "=".
-inline Hash data_name_id(std::string_view name) { return Hash::of(fmt::format("=data/{}", name)); }
+// Note [Names of data]
+// Each user's name has its own series of versions. The first user to share a version of a name is its sharer
+// for good, and other users' jobs see only that user's shared versions.
+//
+// Up to format 6 a name had one owner, whether or not it was shared. Such an owner is the name's sharer, and
+// goes on with its series, whose keys have no user in them. Nothing decides that question any more.
+
+// The folder of a series' records, or with a suffix the question of a number. Without is_in_own_names, the
+// first is also the question of who owns the name. No module's name has an "=".
+Hash series_id(const DataVersion& data, std::string_view suffix = {});
+inline Hash sharer_id(std::string_view name) { return Hash::of(fmt::format("=sharer/{}", name)); }
 std::string data_key(const DataVersion& data);
 Record data_record(const DataVersion& data, uint64_t rank = 0);
 

@@ -1,5 +1,7 @@
 #include "store/services/data_service.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <set>
 
@@ -10,6 +12,15 @@ namespace {
 
 bool may_use(const std::string& user, const DataVersion& data) {
   return data.is_shared() || data.owner() == user;
+}
+
+[[noreturn]] void reject_absent(const DataVersion& wanted) {
+  if (wanted.version() == 0) reject("there is no data {}", wanted.name());
+  reject("there is no data {}={}", wanted.name(), wanted.version());
+}
+
+[[noreturn]] void reject_deleted(const DataVersion& data) {
+  reject("data {}={} has been deleted", data.name(), data.version());
 }
 
 [[noreturn]] void reject_unshared(const DataVersion& data) {
@@ -32,10 +43,9 @@ Task<Reply> DataService::answer(const net::Identity& identity, const DataRequest
     case DataRequest::kRead:
       co_return co_await read(identity, request.read());
     case DataRequest::kFind:
-      co_return reply_with(co_await attach(user, request.find(), /*inherits=*/false));
+      co_return reply_with(co_await find(user, request.find()));
     case DataRequest::kList:
-      if (request.lists_pending())
-        co_return co_await list_to_remove(identity, request.list(), request.version_to_remove());
+      if (request.lists_pending()) co_return co_await list_to_remove(identity, request);
       co_return co_await list(identity, request.list());
     case DataRequest::kDiscard:
       co_await uploads_.withdraw(upload_folder(identity, request.discard()));
@@ -48,23 +58,24 @@ Task<Reply> DataService::answer(const net::Identity& identity, const DataRequest
   }
 }
 
-Task<std::vector<DataService::Entry>> DataService::own_entries(std::string name) {
+Task<std::vector<DataService::Entry>> DataService::own_entries(const DataVersion* series) {
   if (!co_await merger_.catch_up()) throw_uncertain();
   const uint64_t life = ledger_.life();
   std::vector<Entry> found;
   for (const Record& summary :
-       ledger_.scan(name.empty() ? prefix_of(Kind::kData) : key_of(Kind::kData, data_name_id(name)))) {
+       ledger_.scan(series == nullptr ? prefix_of(Kind::kData) : key_of(Kind::kData, series_id(*series)))) {
     if (const std::optional<Record> record = ledger_.get(summary.key()))
       found.push_back({decode<DataVersion>(record->value()), *record});
   }
   if (ledger_.life() != life) throw_uncertain();
-  std::ranges::sort(found, {},
-                    [](const Entry& entry) { return std::pair(entry.data.name(), entry.data.version()); });
+  std::ranges::sort(found, {}, [](const Entry& entry) {
+    return std::tuple(entry.data.name(), entry.data.owner(), entry.data.version());
+  });
   co_return found;
 }
 
-Task<std::vector<DataService::Entry>> DataService::entries(std::string name) {
-  const std::vector<Entry> found = co_await own_entries(std::move(name));
+Task<std::vector<DataService::Entry>> DataService::entries(const DataVersion* series) {
+  const std::vector<Entry> found = co_await own_entries(series);
   // A write that failed may have left one here alone.
   for (const Entry& entry : found) {
     if (!ledger_.is_shared(entry.record.key())) co_await quorum_.write(entry.record);
@@ -72,28 +83,55 @@ Task<std::vector<DataService::Entry>> DataService::entries(std::string name) {
   co_return found;
 }
 
-Task<DataService::Entry> DataService::look_up(DataVersion wanted) {
+Task<std::optional<DataService::Entry>> DataService::look_up(DataVersion wanted) {
   if (wanted.version() == 0) {
-    std::vector<Entry> found = co_await entries(wanted.name());
-    std::erase_if(
-        found, [&](const Entry& entry) { return entry.is_deleted() || entry.data.name() != wanted.name(); });
-    if (found.empty()) reject("there is no data {}", wanted.name());
+    std::vector<Entry> found = co_await entries(&wanted);
+    std::erase_if(found, [](const Entry& entry) { return entry.is_deleted(); });
+    if (found.empty()) co_return std::nullopt;
     co_return found.back();
   }
   const std::string key = data_key(wanted);
   const View view = co_await quorum_.read({key});
   view.require_certain();
-  if (view.records.empty()) reject("there is no data {}={}", wanted.name(), wanted.version());
+  if (view.records.empty()) co_return std::nullopt;
   co_await quorum_.write_back(view);
   const Record& record = view.records.at(key);
   co_return Entry{decode<DataVersion>(record.value()), record};
 }
 
+Task<DataVersion> DataService::find(std::string user, DataVersion wanted) {
+  std::vector<std::string> owners{user};
+  if (const std::string sharer = co_await sharer_of(wanted.name()); !sharer.empty() && sharer != user)
+    owners.push_back(sharer);
+  std::vector<Entry> found;
+  for (const std::string& owner : owners) {
+    if (!wanted.owner().empty() && owner != wanted.owner()) continue;
+    DataVersion series = co_await series_of(owner, wanted.name());
+    series.set_version(wanted.version());
+    if (const std::optional<Entry> entry = co_await look_up(series)) found.push_back(*entry);
+  }
+  if (found.empty()) reject_absent(wanted);
+  // A number that meant the user's own bytes never comes to mean another's.
+  const Entry& first = found.front();
+  if (first.is_deleted()) reject_deleted(first.data);
+  if (!may_use(user, first.data)) reject_unshared(first.data);
+  if (const Entry& last = found.back(); found.size() > 1 && !last.is_deleted() && last.data.is_shared()) {
+    reject(
+        "{0} names both your data and some that {1} has shared: say which, as {0}=user:{2} or {0}=user:{1}",
+        wanted.name(), last.data.owner(), user);
+  }
+  co_return first.data;
+}
+
 Task<DataVersion> DataService::attach(std::string user, DataVersion wanted, bool inherits) {
-  const Entry entry = co_await look_up(wanted);
-  if (entry.is_deleted() && !inherits) reject("data {}={} has been deleted", wanted.name(), wanted.version());
-  if (!may_use(user, entry.data)) reject_unshared(entry.data);
-  co_return entry.data;
+  if (wanted.is_in_own_names() && wanted.owner() != user &&
+      wanted.owner() != co_await sharer_of(wanted.name()))
+    reject_absent(wanted);
+  const std::optional<Entry> entry = co_await look_up(wanted);
+  if (!entry) reject_absent(wanted);
+  if (entry->is_deleted() && !inherits) reject_deleted(wanted);
+  if (!may_use(user, entry->data)) reject_unshared(entry->data);
+  co_return entry->data;
 }
 
 Task<Reply> DataService::read(const net::Identity& identity, const DataRequest::Read& request) {
@@ -102,8 +140,9 @@ Task<Reply> DataService::read(const net::Identity& identity, const DataRequest::
     data = co_await attach(identity.user, data, /*inherits=*/false);
   } else if (!identity.is_member()) {
     const JobView seen = co_await read_job(quorum_, Hash::from_bytes(request.job()));
+    const bool is_fed = data.folder() == submission_of(Hash::from_bytes(request.job())).view();
     if (!seen.job || seen.job->user() != identity.user ||
-        std::ranges::count(seen.job->data(), data.folder(), &DataVersion::folder) == 0)
+        (!is_fed && std::ranges::count(seen.job->data(), data.folder(), &DataVersion::folder) == 0))
       reject("the job does not have that data");
   }
   std::optional<Record> chunk = co_await quorum_.fetch(
@@ -116,20 +155,39 @@ Task<Reply> DataService::read(const net::Identity& identity, const DataRequest::
 
 Task<Reply> DataService::list(const net::Identity& identity, std::string name) {
   Reply reply;
-  for (const Entry& entry : co_await entries(std::move(name))) {
-    if (!entry.is_deleted() && (identity.is_member() || may_use(identity.user, entry.data)))
+  for (const Entry& entry : co_await entries(nullptr)) {
+    if (!entry.is_deleted() && (name.empty() || entry.data.name() == name) &&
+        (identity.is_member() || may_use(identity.user, entry.data)))
       *reply.add_data_versions() = entry.data;
   }
   co_return reply;
 }
 
-Task<Reply> DataService::list_to_remove(const net::Identity& identity, std::string name,
-                                        uint64_t only_version) {
-  if (!identity.is_member() && identity.user != co_await owner_of(name))
-    co_return co_await list(identity, name);
+// Deleted versions count too, so that a deletion which is repeated never takes another user's data.
+Task<std::string> DataService::only_owner(std::string name) {
+  std::set<std::string> owners{co_await former_owner_of(name)};
+  for (const Entry& entry : co_await own_entries(nullptr)) {
+    if (entry.data.name() == name) owners.insert(entry.data.owner());
+  }
+  for (const Reservation& reserved : reservations()) {
+    if (reserved.data().name() == name) owners.insert(reserved.data().owner());
+  }
+  owners.erase("");
+  if (owners.empty() || owners.contains(std::string(kOperator))) co_return std::string(kOperator);
+  if (owners.size() > 1)
+    reject("{} have put data named {}: say whose with --user", fmt::join(owners, " and "), name);
+  co_return *owners.begin();
+}
+
+Task<Reply> DataService::list_to_remove(const net::Identity& identity, const DataRequest& request) {
+  const std::string& name = request.list();
+  const uint64_t only_version = request.version_to_remove();
+  std::string owner = acting_user(identity, request.user());
+  if (identity.is_member() && request.user().empty()) owner = co_await only_owner(name);
+  const DataVersion series = co_await series_of(owner, name);
   Reply reply;
   std::set<uint64_t> landed;
-  for (const Entry& entry : co_await own_entries(name)) {
+  for (const Entry& entry : co_await own_entries(&series)) {
     landed.insert(entry.data.version());
     // The mark of a deletion that failed may be here alone.
     if (!entry.is_deleted()) {
@@ -140,12 +198,14 @@ Task<Reply> DataService::list_to_remove(const net::Identity& identity, std::stri
   }
   for (uint64_t version = 1;; ++version) {
     if (landed.contains(version)) continue;
-    const std::optional<DataVersion> pending = co_await numbered(name, version);
+    const std::optional<DataVersion> pending = co_await numbered(series, version);
     if (!pending) break;
     if (co_await uploads_.may_become(*pending)) *reply.add_data_versions() = *pending;
   }
+  // The user is then told whose those are.
+  if (reply.data_versions().empty() && !identity.is_member()) co_return co_await list(identity, name);
   for (const DataVersion& data : reply.data_versions()) {
-    if (data.name() == name && (only_version == 0 || data.version() == only_version))
+    if (only_version == 0 || data.version() == only_version)
       co_await quorum_.write(announcement(Hash::from_bytes(data.folder())));
   }
   co_return reply;
@@ -157,9 +217,9 @@ Task<> DataService::remove(const net::Identity& identity, DataVersion wanted) {
   if (landed) {
     data = decode<DataVersion>(landed->value());
   } else {
-    data = co_await numbered(wanted.name(), wanted.version());
+    data = co_await numbered(wanted, wanted.version());
   }
-  if (!data) reject("there is no data {}={}", wanted.name(), wanted.version());
+  if (!data) reject_absent(wanted);
   if (!identity.is_member() && identity.user != data->owner())
     reject("data {} belongs to {}", data->name(), data->owner());
   if (!landed) data = co_await uploads_.withdraw(Hash::from_bytes(data->folder()));

@@ -2,7 +2,7 @@
 //
 // A version is an upload that outlives its sweeps. Three decisions make it:
 //
-//              the name's owner, and then            the upload's fate is            its record is
+//              any sharer, and then that             the upload's fate is            its record is
 //     upload --------------------------> numbered ---------------------> kept ------------------> named
 //             the upload has this number               this version                 at a majority
 //
@@ -46,16 +46,20 @@ class DataService {
     [[nodiscard]] bool is_deleted() const { return record.rank() == kDeletedData; }
   };
 
-  // By name, and then by version. An empty name means all.
-  Task<std::vector<Entry>> entries(std::string name);
-  // Likewise, but one may be on this replica alone.
-  Task<std::vector<Entry>> own_entries(std::string name);
-  // Version 0 is the newest that has not been deleted.
-  Task<Entry> look_up(DataVersion wanted);
+  // These two are by name, owner and version. Null means every series.
+  Task<std::vector<Entry>> entries(const DataVersion* series);
+  // One of these may be on this replica alone.
+  Task<std::vector<Entry>> own_entries(const DataVersion* series);
+  // In the series of `wanted`. Version 0 is the newest that has not been deleted.
+  Task<std::optional<Entry>> look_up(DataVersion wanted);
+  // What the user means: see Note [Names of data].
+  Task<DataVersion> find(std::string user, DataVersion wanted);
   Task<Reply> read(const net::Identity& identity, const DataRequest::Read& request);
   Task<Reply> list(const net::Identity& identity, std::string name);
   // Also announces their deletion. Version 0 means all.
-  Task<Reply> list_to_remove(const net::Identity& identity, std::string name, uint64_t only_version);
+  Task<Reply> list_to_remove(const net::Identity& identity, const DataRequest& request);
+  // Whose data the cluster key means, if it names no user.
+  Task<std::string> only_owner(std::string name);
   Task<> remove(const net::Identity& identity, DataVersion wanted);
   std::vector<DataVersion> unreleased();
 
@@ -64,8 +68,15 @@ class DataService {
   Task<uint64_t> number(Reservation wanted);
   Task<Reply> publish(const net::Identity& identity, DataVersion data, Manifest manifest);
   // The version that has the number, whether or not it has landed.
-  Task<std::optional<DataVersion>> numbered(std::string name, uint64_t version);
-  Task<std::string> owner_of(std::string name);
+  Task<std::optional<DataVersion>> numbered(DataVersion series, uint64_t version);
+  // By this replica's records.
+  std::vector<Reservation> reservations();
+  // With only what its keys are made of.
+  Task<DataVersion> series_of(std::string owner, std::string name);
+  // These two are empty if there is none.
+  Task<std::string> former_owner_of(std::string name);
+  Task<std::string> sharer_of(std::string name);
+  Task<> check_claim(const DataVersion& series, bool is_shared);
 
   Ledger& ledger_;
   Merger& merger_;

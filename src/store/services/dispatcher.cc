@@ -47,7 +47,7 @@ bool Dispatcher::Root::keeps_room() const {
 }
 
 Dispatcher::Dispatcher(Rpc& rpc, const Peers& peers, Ledger& ledger, Merger& merger, Quorum& quorum,
-                       const Roster& roster, CodeService& code)
+                       const Roster& roster, CodeService& code, Feeder& feeder)
     : rpc_(rpc),
       peers_(peers),
       ledger_(ledger),
@@ -55,6 +55,7 @@ Dispatcher::Dispatcher(Rpc& rpc, const Peers& peers, Ledger& ledger, Merger& mer
       quorum_(quorum),
       roster_(roster),
       code_(code),
+      feeder_(feeder),
       queue_(roster.nodes()),
       resting_(rpc.executor()) {
   rpc_.executor().spawn(patrol());
@@ -115,6 +116,7 @@ Dispatcher::JobPointer Dispatcher::track(const Hash& id, std::shared_ptr<const J
   if (jobs_.empty()) resting_.set(true);
   JobPointer job = jobs_[id] = std::make_shared<Job>(Job{id, std::move(record)});
   if (is_row(id)) job->last_order = kLastAttemptOfFollower;
+  if (!is_row(id)) feeder_.add(id, job->record);
   queue_.add(id, *job->record);
   if (lease && !is_loaded_ && !ledger_.note().has_usual()) before_start_.note(lease->usual(), now());
   if (lease) adopt(*job, *lease);
@@ -242,6 +244,7 @@ void Dispatcher::wake_waiters(const Hash& id) {
 
 void Dispatcher::end(const Hash& id, const std::optional<Stats>& saved) {
   if (is_sweep(id)) return end_sweep(id);
+  feeder_.remove(id);
   wake_waiters(id);
   const auto entry = jobs_.extract(id);
   if (is_row(id)) end_row(id, saved);
@@ -358,6 +361,8 @@ Future<Reply> Dispatcher::ask_root(const Lease& lease, const Request& request) {
 }
 
 void Dispatcher::describe(const Hash& id, JobStatus& status) const {
+  if (const Feed* feed = feeder_.awaited_by(id); feed != nullptr && status.state() == QUEUED)
+    status.mutable_progress()->set_awaited_job(feed->job());
   if (is_sweep(id)) return describe_sweep(id, status);
   const auto found = jobs_.find(id);
   if (found == jobs_.end()) return;

@@ -28,6 +28,7 @@
 #include <vector>
 
 #include "store/services/code_service.h"
+#include "store/services/feeder.h"
 #include "store/services/job_queue.h"
 #include "store/services/job_records.h"
 #include "store/services/kill_warnings.h"
@@ -41,13 +42,15 @@ namespace lazuli::store {
 class Dispatcher {
  public:
   Dispatcher(Rpc& rpc, const Peers& peers, Ledger& ledger, Merger& merger, Quorum& quorum,
-             const Roster& roster, CodeService& code);
+             const Roster& roster, CodeService& code, Feeder& feeder);
 
   // A job that this replica has just committed.
   void start(const Hash& id, const JobRecord& record);
   void on_stored(const Record& record);
   // A peer has it, and this replica has no room for it.
   void on_left_out(const Record& record);
+  // It has been held or released, or has got its feeds.
+  void on_hold(const Hash& id);
   void on_report(const net::Peer& node, const Attempt& report);
   // Tells a peer whether a root that it suspects seems to be running, from here.
   Task<Reply> witness(Attempt probe);
@@ -57,6 +60,8 @@ class Dispatcher {
   Task<> cancel_jobs(User revocation);
   // Cancels every row that has not ended, each after its last snapshot. Throws StoreError.
   Task<> cancel_sweep(Hash id, std::string reason);
+  // As Feeder::is_needed, but for every job that has been acknowledged.
+  Task<bool> feeds_another(Hash id);
   // Returns when this replica has the job's outcome, or those of a sweep's rows, or after the limit.
   Task<> await_end(Hash id, Duration limit);
   // Returns at once unless the root of the job, or of one of its rows, has said that one is worth waiting
@@ -108,6 +113,7 @@ class Dispatcher {
     std::set<uint64_t> crashes;
     std::string last_crash;
     std::vector<uint32_t> followers;  // Rows that are kept for its root.
+    bool is_held = false;
     bool tending = false;
     bool ended = false;
   };
@@ -131,7 +137,6 @@ class Dispatcher {
   void plan();
   void end(const Hash& id, const std::optional<Stats>& saved = {});
   Task<> await_last_snapshot(Hash id);
-  void on_hold(const Hash& id);
   void follow_hold(Job& job);
   void set_aside(Job& job);
   void wake_waiters(const Hash& id);
@@ -195,6 +200,7 @@ class Dispatcher {
   Quorum& quorum_;
   const Roster& roster_;
   CodeService& code_;
+  Feeder& feeder_;
 
   std::map<Hash, JobPointer> jobs_;
   std::map<Hash, Sweep> sweeps_;

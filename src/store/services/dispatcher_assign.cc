@@ -355,6 +355,7 @@ RootOrder Dispatcher::order_for(const Job& job, const Lease& lease, const Bundle
   order.set_executable(bundle.executable());
   *order.mutable_files() = job.record->input().files();
   *order.mutable_data() = job.record->data();
+  feeder_.add_data(job.id, order);
   order.set_input_bytes(job.record->input().size_bytes());
   order.set_earlier_starts(lease.starts() - 1);
   if (job.root) order.set_restart_cause(restart_cause(job.root->lease, job.root->report));

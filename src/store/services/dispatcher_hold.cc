@@ -1,5 +1,6 @@
 // How the dispatcher holds a job. A held job stays in the queue, and its turn never comes. If it has a root,
 // that attempt is over, as when a job runs short of memory. So a release starts it from its last snapshot.
+// The turn of a job that lacks a feed does not come either, but it keeps any root that a peer has given it.
 #include <spdlog/spdlog.h>
 
 #include "store/services/dispatcher.h"
@@ -16,7 +17,7 @@ void Dispatcher::on_hold(const Hash& id) {
 
 void Dispatcher::follow_hold(Job& job) {
   try {
-    queue_.set_held(job.id, ledger_.is_held(job.id));
+    job.is_held = ledger_.is_held(job.id);
     // Rows that are held one by one must not keep the others out of the queue.
     if (Sweep* sweep = sweep_of(job.id); sweep != nullptr && ledger_.has(Kind::kHold, job.id))
       sweep->next_rows.erase(row_number(job.id));
@@ -25,12 +26,18 @@ void Dispatcher::follow_hold(Job& job) {
     spdlog::warn("job {}: {}", job.id.hex(), error.what());
     has_unstored_ends_ = true;
   }
+  queue_.set_held(job.id, job.is_held || feeder_.awaited_by(job.id) != nullptr);
   set_aside(job);
+}
+
+Task<bool> Dispatcher::feeds_another(Hash id) {
+  if (!co_await merger_.catch_up() || !is_loaded_) throw_uncertain();
+  co_return co_await feeder_.is_needed(id);
 }
 
 // The time that it has run counts against its limit, and it keeps what it has learnt.
 void Dispatcher::set_aside(Job& job) {
-  if (!queue_.is_held(job.id) || !job.root || job.root->lease.is_over()) return;
+  if (!job.is_held || !job.root || job.root->lease.is_over()) return;
   Lease lease = job.root->renewed_lease();
   lease.set_is_over(true);
   lease.set_was_held(true);

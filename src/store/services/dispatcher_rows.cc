@@ -39,6 +39,7 @@ void Dispatcher::track_sweep(const Hash& id, const JobRecord& record) {
   }
   const auto [entry, is_new] =
       sweeps_.try_emplace(id, Sweep{std::make_shared<const JobRecord>(record), pool});
+  feeder_.add(id, entry->second.record);
   RowPool& known = entry->second.pool;
   for (uint32_t row = 1; !is_new && pool.has(row); ++row) {
     if (known.state(row) == RowPool::State::kEnded) known.set(row, pool.state(row));
@@ -107,6 +108,7 @@ void Dispatcher::end_row(const Hash& id, const std::optional<Stats>& saved) {
 
 void Dispatcher::end_sweep(const Hash& id) {
   sweeps_.erase(id);
+  feeder_.remove(id);
   for (const JobPointer& row : rows_of(id)) end(row->id);
   for (auto waiter = awaiting_end_.lower_bound(id);
        waiter != awaiting_end_.end() && submission_of(waiter->first) == id; ++waiter)

@@ -90,6 +90,7 @@ JobStatus JobService::status_of(const Hash& id, const JobRecord& job, const std:
   status.set_input_bytes(job.input().size_bytes());
   *status.mutable_pinned() = job.pinned();
   *status.mutable_data() = job.data();
+  *status.mutable_feeds() = job.feeds();
   if (outcome) {
     status.set_state(state_of(outcome->kind()));
     status.set_root(outcome->root());
@@ -316,6 +317,10 @@ Task<Reply> JobService::submitted(const net::Identity& identity, Hash id) {
   Reply reply;
   *reply.mutable_job() = co_await own_record(quorum_, id, (co_await look_up(identity, id)).job.value());
   reply.mutable_job()->set_program(co_await read_program(quorum_, reply.job()));
+  for (const Feed& feed : reply.job().feeds()) {
+    if (const std::optional<DataVersion> copy = co_await fetch_copy(quorum_, id, feed))
+      *reply.add_data_versions() = *copy;
+  }
   co_return reply;
 }
 
@@ -417,6 +422,8 @@ Task<std::optional<JobRecord>> JobService::remove(const net::Identity& identity,
     co_await quorum_.write(announcement(id));
     co_return std::nullopt;
   }
+  if (co_await is_source(quorum_, id, seen.job.value()) && co_await dispatcher_.feeds_another(id))
+    co_return std::nullopt;
   // The key stays, so that it is never taken for the start of another job's id.
   JobRecord remains;
   remains.set_user(seen.job.value().user());

@@ -40,7 +40,8 @@ class JobService {
   Task<Reply> cancel(const net::Identity& identity, Hash id);
   // Holds or releases it, in Note [Two steps]. The second gives its status.
   Task<Reply> hold(const net::Identity& identity, const Hold& request, uint64_t random);
-  // Returns what the job was, unless an earlier try deleted it, or nothing if it has only announced that.
+  // Returns what the job was, unless an earlier try deleted it, or nothing if it has only announced that, or
+  // waits for Note [Feeds].
   Task<std::optional<JobRecord>> remove(const net::Identity& identity, const Remove& request);
   // What `prune` judges ages by: see Note [Clocks].
   Task<Reply> read_clocks(const Clock& client);

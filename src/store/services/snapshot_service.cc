@@ -38,6 +38,8 @@ bool is_same_work(const JobRecord& job, const Commit& commit) {
          std::ranges::equal(job.arguments(), commit.arguments()) &&
          std::ranges::equal(job.data(), commit.data(), {}, &DataVersion::SerializeAsString,
                             &DataVersion::SerializeAsString) &&
+         std::ranges::equal(job.feeds(), commit.feeds(), {}, &Feed::SerializeAsString,
+                            &Feed::SerializeAsString) &&
          job.input().tail() == commit.input().tail() &&
          std::ranges::equal(job.input().chunks(), commit.input().chunks()) &&
          std::ranges::equal(job.input().files(), commit.input().files(), {}, &AttachedFile::SerializeAsString,

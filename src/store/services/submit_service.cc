@@ -121,6 +121,7 @@ JobRecord SubmitService::describe(const net::Identity& identity, const Commit& r
   job.set_key(request.key());
   job.set_label(request.label());
   job.set_resumes(request.resumes());
+  *job.mutable_feeds() = request.feeds();
   if (request.has_rows()) *job.mutable_rows() = request.rows();
   job.set_coordinator(peers_.self());
   for (const Standing& answer : seen.view.answers) job.add_witnesses(answer.life());
@@ -168,6 +169,7 @@ Task<JobRecord> SubmitService::create(const net::Identity& identity, const Commi
     *job.add_data() = co_await data_.attach(job.user(), data, !request.resumes().empty());
   if (!has_same_data(job, request))
     refuse("the job's data has been lost, and its number given to other bytes");
+  co_await mark_sources(quorum_, job);
   // Records spread one by one, so a program written beside the job's record could be lost without it.
   if (std::string program = request.program().SerializeAsString(); program.size() <= kMaxTailBytes) {
     job.set_program(std::move(program));

@@ -340,9 +340,9 @@ TEST_F(SqliteDiskTest, AnEarlierFormatVersionRisesWithTheNoteOrNotAtAll) {
 
 TEST_F(SqliteDiskTest, AnotherFormatVersionIsRefusedAndKept) {
   std::string bytes = closed_file();
-  bytes[kLastByteOfUserVersion] = 7;
+  bytes[kLastByteOfUserVersion] = 8;
   replace_file(folder / "store.db", bytes);
-  EXPECT_THAT([&] { reopen(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("format version 7")));
+  EXPECT_THAT([&] { reopen(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("format version 8")));
   EXPECT_TRUE(closed_file() == bytes);
 }
 

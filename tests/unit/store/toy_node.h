@@ -2,7 +2,7 @@
 //   "wrong" does not compile; "input" reads its input; "error" fails; "forever" never ends;
 //   "wide" takes turns with other wide jobs on all nodes; "large" needs over half of a node's memory.
 // Its arguments are the size of its output and its running time in milliseconds, when it runs alone. With a
-// third, it fails.
+// third, it fails. The results that it is fed count as its input.
 #pragma once
 
 #include <algorithm>
@@ -248,8 +248,7 @@ class ToyNode : public net::Process, NodeLink::Listener {
   }
 
   void read_input(const Hash& job, Run& run) {
-    run.loaded = run.input.size() == run.order.input_bytes();
-    if (run.loaded) return;
+    if (run.input.size() == run.order.input_bytes()) return read_feeds(job, run);
     link_.read_input(job, run.input.size() / kChunkBytes,
                      [this, job, attempt = run.order.attempt()](auto chunk) {
                        if (Run* same = current(job, attempt, chunk.has_value())) {
@@ -257,6 +256,25 @@ class ToyNode : public net::Process, NodeLink::Listener {
                          read_input(job, *same);
                        }
                      });
+  }
+
+  // The first chunk of each is its manifest.
+  void read_feeds(const Hash& job, Run& run, int place = 0, std::optional<Manifest> rest = {}) {
+    for (; rest && rest->chunks().empty(); ++place) run.input += std::exchange(rest, {}).value().tail();
+    while (place < run.order.data_size() && run.order.data(place).version() != 0) ++place;
+    run.loaded = place == run.order.data_size();
+    if (run.loaded) return;
+    const DataVersion& data = run.order.data(place);
+    link_.read_data(job, data, rest ? rest->chunks(0) : data.hash(),
+                    [this, job, place, rest, attempt = run.order.attempt()](auto chunk) mutable {
+                      Run* same = current(job, attempt, chunk.has_value());
+                      if (same == nullptr) return;
+                      if (rest) {
+                        same->input += *chunk;
+                        rest->mutable_chunks()->DeleteSubrange(0, 1);
+                      }
+                      read_feeds(job, *same, place, rest ? *rest : decode<Manifest>(*chunk));
+                    });
   }
 
   bool finish(const Hash& job, Run& run) {
