@@ -1,4 +1,6 @@
 // The switchboard's timers: heartbeats, redialling and the size of the pool. An idle process sets none.
+#include <spdlog/spdlog.h>
+
 #include "net/switchboard.h"
 
 namespace lazuli::net {
@@ -66,6 +68,9 @@ void Switchboard::check_liveness(Line& line, Duration late) {
   if (line.dead) return;
   if (line.silence().suspects(now_, patience)) {
     ++counters_.suspicions;
+    if (line.open())
+      spdlog::info("{} has not answered for {:.1f} s", line.link->key.address.str(),
+                   seconds(kQuietInterval + patience));
     return fail(line, "it did not answer");
   }
   if (line.silence().should_ask(now_)) {

@@ -21,25 +21,57 @@ Mailbox::Tray::Tray(Stretch stretch, int depth)
     : first(Zone::of_hash(depth, stretch.first)),
       bins(Zone::of_hash(depth, stretch.last).number - first.number + 1) {}
 
+void Mailbox::add_part(Tray& tray, size_t bin, const Piece& piece, const Entries& part) {
+  if (part.empty()) return;
+  const size_t open_bytes = stock_.limit_bytes / kLimitPerOpenSheets / tray.bins.size();
+  if (!piece.is_of_set) return tray.bins[bin].add(piece.origin.rank(), part, stock_, open_bytes);
+  const size_t run_hashes =
+      std::clamp(open_bytes / sizeof(Word), max_block_weight() / 64 + 1, kLooseBlocks * max_block_weight());
+  // Bins fill alike, and should not all be packed at once.
+  tray.bins[bin].add_loose(part.hashes(), stock_, run_hashes - run_hashes / 256 * (bin % 32));
+}
+
 void Mailbox::add(const Piece& piece) {
   std::shared_ptr<Tray> tray = admit(piece);
   if (!tray) return;
-  const size_t open_bytes = stock_.limit_bytes / kLimitPerOpenSheets / tray->bins.size();
-  const size_t run_hashes =
-      std::clamp(open_bytes / sizeof(Word), max_block_weight() / 64 + 1, kLooseBlocks * max_block_weight());
   Entries rest = piece.entries;
-  for (size_t bin = 0; bin < tray->bins.size() && !rest.empty(); ++bin) {
-    const Entries part = rest.take_up_to(tray->zone_of(bin).stretch().last);
-    if (part.empty()) continue;
-    if (piece.is_of_set) {
-      // Bins fill alike, and should not all be packed at once.
-      tray->bins[bin].add_loose(part.hashes(), stock_, run_hashes - run_hashes / 256 * (bin % 32));
-    } else {
-      tray->bins[bin].add(piece.origin.rank(), part, stock_, open_bytes);
-    }
-  }
+  for (size_t bin = 0; bin < tray->bins.size() && !rest.empty(); ++bin)
+    add_part(*tray, bin, piece, rest.take_up_to(tray->zone_of(bin).stretch().last));
   ++std::exchange(tray, nullptr)->filed;
   drop_excess();
+}
+
+// Of a large set, a piece has only a few hashes for each bin, whose lock passes from core to core. So
+// neighbouring pieces are dealt again together.
+void Mailbox::add(std::string_view letter, absl::FunctionRef<void(uint64_t, size_t)> note) {
+  constexpr int kLeastGatheredDepth = 9;
+  thread_local std::vector<std::vector<Word>> parts;
+  std::shared_ptr<Tray> tray;
+  size_t pieces = 0;
+  const auto finish = [&] {
+    if (!tray) return;
+    for (size_t bin = 0; bin < tray->bins.size(); ++bin)
+      add_part(*tray, bin, {.is_of_set = true}, Entries::without_tails(parts[bin]));
+    std::exchange(tray, nullptr)->filed += std::exchange(pieces, 0);
+    drop_excess();
+  };
+  read_pieces(letter, [&](const Piece& piece) {
+    note(piece.origin.exchange, piece.entries.size());
+    if (!piece.is_of_set || Zone{piece.origin.source}.depth() < kLeastGatheredDepth) return add(piece);
+    const std::shared_ptr<Tray> own = admit(piece);
+    if (!own) return;
+    if (own != tray) {
+      finish();
+      tray = own;
+      parts.resize(tray->bins.size());
+      for (std::vector<Word>& part : parts) part.clear();
+    }
+    const int depth = tray->first.depth();
+    for (const Word hash : piece.entries.hashes())
+      parts.at(Zone::of_hash(depth, hash).number - tray->first.number).push_back(hash);
+    ++pieces;
+  });
+  finish();
 }
 
 void Mailbox::hold(const Piece& piece) {

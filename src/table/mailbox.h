@@ -38,6 +38,8 @@ class Mailbox {
   explicit Mailbox(size_t limit_bytes, Disk* disk = nullptr) : stock_{limit_bytes, disk} {}
 
   void add(const Piece& piece);
+  // All the pieces of a letter, each of which it notes. Throws Error if that is malformed.
+  void add(std::string_view letter, absl::FunctionRef<void(uint64_t exchange, size_t entries)> note);
   // For a whole block, of an exchange whose owners have yet to be chosen.
   void hold(const Piece& piece);
   // Of the sources of those blocks, if there are any.
@@ -81,6 +83,7 @@ class Mailbox {
     uint64_t last_use = 0;
   };
 
+  void add_part(Tray& tray, size_t bin, const Piece& piece, const Entries& part);
   // Null if the piece is not wanted.
   std::shared_ptr<Tray> admit(const Piece& piece);
   std::shared_ptr<Tray> fullest_tray(const Claim& claim);

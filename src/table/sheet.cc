@@ -1,5 +1,7 @@
 #include "table/sheet.h"
 
+#include <utility>
+
 namespace lazuli::table {
 namespace {
 
@@ -9,6 +11,11 @@ constexpr size_t kOverheadBytes = sizeof(Sheet) + 2 * sizeof(std::string);
 
 Sheet::Sheet(Stock& stock, size_t capacity_bytes) : stock_(stock) {
   bytes_->reserve(capacity_bytes);
+  stock_.bytes += bytes_->capacity() + kOverheadBytes;
+}
+
+Sheet::Sheet(Stock& stock, std::string bytes) : stock_(stock) {
+  *bytes_ = std::move(bytes);
   stock_.bytes += bytes_->capacity() + kOverheadBytes;
 }
 

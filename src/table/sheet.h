@@ -25,6 +25,7 @@ struct Stock {
 class Sheet {
  public:
   Sheet(Stock& stock, size_t capacity_bytes);
+  Sheet(Stock& stock, std::string bytes);
   Sheet(Sheet&&) = default;
   Sheet& operator=(Sheet&&) = delete;
   ~Sheet() { release(); }

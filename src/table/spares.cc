@@ -4,23 +4,34 @@
 
 namespace lazuli::table {
 
-void Spares::keep(uint64_t exchange, Zone zone, std::string_view letter) {
+// A spare that is posted again is the same, so a part is needed only if it is the next.
+bool Spares::keep(uint64_t exchange, Zone zone, std::string bytes, Part part) {
   give_way();
-  Sheet sheet(stock_, letter.size());
-  sheet.bytes().append(letter);
+  Sheet sheet(stock_, std::move(bytes));
   if (stock_.is_tight()) sheet.move_to_disk();
   const std::scoped_lock lock(mutex_);
-  shelves_[exchange].try_emplace(zone.number, std::move(sheet));
+  Spare& spare =
+      shelves_[exchange].try_emplace(zone.number, Spare{{}, part.count, part.head_bytes}).first->second;
+  if (spare.sheets.size() == part.number && spare.count == part.count)
+    spare.sheets.push_back(std::move(sheet));
   for (auto shelf = shelves_.begin(); stock_.is_over() && shelf != shelves_.end(); ++shelf)
     shed(shelf->second);
+  return part.number + 1 == part.count;
 }
 
 Letter Spares::find(uint64_t exchange, Zone zone) {
   const std::scoped_lock lock(mutex_);
   const auto shelf = shelves_.find(exchange);
   if (shelf == shelves_.end() || !shelf->second.contains(zone.number)) return {};
-  const std::shared_ptr<const Letter> letter = shelf->second.at(zone.number).read();
-  return letter ? *letter : Letter();
+  const Spare& spare = shelf->second.at(zone.number);
+  if (spare.sheets.size() != spare.count) return {};
+  Letter letter;
+  for (const Sheet& sheet : spare.sheets) {
+    const std::shared_ptr<const std::string> bytes = sheet.read();
+    if (!bytes) return {};
+    letter.append(*bytes, spare.head_bytes);
+  }
+  return letter;
 }
 
 void Spares::forget(uint64_t exchange) {
@@ -42,14 +53,17 @@ void Spares::give_way() {
   if (!is_crowded()) return;
   const std::scoped_lock lock(mutex_);
   for (auto shelf = shelves_.begin(); shelf != shelves_.end() && is_crowded();) {
-    std::erase_if(shelf->second, [](const auto& spare) { return spare.second.is_on_disk(); });
+    std::erase_if(shelf->second, [](const auto& spare) {
+      return std::ranges::any_of(spare.second.sheets, &Sheet::is_on_disk);
+    });
     shelf = shelf->second.empty() ? shelves_.erase(shelf) : std::next(shelf);
   }
 }
 
 void Spares::shed(Shelf& shelf) {
   for (auto spare = shelf.begin(); spare != shelf.end();)
-    spare = spare->second.move_to_disk() ? std::next(spare) : shelf.erase(spare);
+    spare = std::ranges::all_of(spare->second.sheets, &Sheet::move_to_disk) ? std::next(spare)
+                                                                            : shelf.erase(spare);
 }
 
 }  // namespace lazuli::table

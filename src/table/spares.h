@@ -11,6 +11,8 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
+#include <string>
+#include <vector>
 
 #include "table/letter.h"
 #include "table/sheet.h"
@@ -22,7 +24,15 @@ class Spares {
   // Beyond the limit it drops the oldest for which the disk has no room.
   explicit Spares(size_t limit_bytes, Disk* disk = nullptr) : stock_{limit_bytes, disk} {}
 
-  void keep(uint64_t exchange, Zone zone, std::string_view letter);
+  // A spare comes in parts, in order. Each one's bytes may have a head that is no part of it.
+  struct Part {
+    size_t number = 0;
+    size_t count = 1;
+    size_t head_bytes = 0;
+  };
+
+  // Returns whether that was its last part.
+  bool keep(uint64_t exchange, Zone zone, std::string bytes, Part part);
   // Empty if there is none.
   Letter find(uint64_t exchange, Zone zone);
   void forget(uint64_t exchange);
@@ -35,7 +45,12 @@ class Spares {
   [[nodiscard]] size_t bytes() const { return stock_.bytes; }
 
  private:
-  using Shelf = std::map<uint64_t, Sheet>;  // By zone.
+  struct Spare {
+    std::vector<Sheet> sheets;  // One for each part that has come.
+    size_t count = 0;
+    size_t head_bytes = 0;
+  };
+  using Shelf = std::map<uint64_t, Spare>;  // By zone.
 
   static void shed(Shelf& shelf);
 

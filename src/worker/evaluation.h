@@ -63,7 +63,7 @@ class Evaluation : public Work,
   void close();
 
   // Throws Error on a malformed message.
-  void on_message(const net::Message& message, Time now);
+  void on_message(net::Message message, Time now);
   void on_peer_lost(const net::Peer& peer, Time now);
 
   // Serves other nodes, and runs timers. Advances `now`, and returns when to call it again. It must follow
@@ -167,7 +167,7 @@ class Evaluation : public Work,
   // evaluation_loop.cc
   // When the evaluators should next be stopped.
   [[nodiscard]] Time due() const;
-  void on_shard_message(const net::Message& message, Time now);
+  void on_shard_message(net::Message message, Time now);
   void on_bulk(const net::Message& message, Time now);
   bool stream(Time& now);
   Time push_entries(Time& now);

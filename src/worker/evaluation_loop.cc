@@ -62,22 +62,23 @@ void Evaluation::on_bulk(const net::Message& message, Time now) {
   timeline_.add(Activity::kCommunicating, now, context_.clock.read(now));
 }
 
-void Evaluation::on_shard_message(const net::Message& message, Time now) {
+void Evaluation::on_shard_message(net::Message message, Time now) {
   if (sched::ShardCourier::needs_pause(message.bytes)) {
     next_graph_step_ = std::min(next_graph_step_, now + policy::kWriteBackDelay);
     return perform(Activity::kCommunicating, now,
-                   [&] { courier_.on_message(message.from, message.bytes, now_); });
+                   [&] { courier_.on_message(message.from, std::move(message.bytes), now_); });
   }
-  if (!ending_) courier_.on_message(message.from, message.bytes, now);
+  if (!ending_) courier_.on_message(message.from, std::move(message.bytes), now);
+  if (courier_.unfiled_letters() > 1) context_.crew.on_work();
   timeline_.add(Activity::kCommunicating, now, context_.clock.read(now));
 }
 
-void Evaluation::on_message(const net::Message& message, Time now) {
+void Evaluation::on_message(net::Message message, Time now) {
   now = context_.clock.read(now);
   if (message.channel == net::Channel::kGraph && graph::GlobalHeap::is_bulk(message.bytes))
     return on_bulk(message, now);
   if (message.channel == net::Channel::kSched && sched::ShardCourier::is_message(message.bytes))
-    return on_shard_message(message, now);
+    return on_shard_message(std::move(message), now);
   perform(Activity::kCommunicating, now, [&] {
     if (message.channel != net::Channel::kGraph) {
       next_graph_step_ = std::min(next_graph_step_, now_ + policy::kWriteBackDelay);

@@ -6,7 +6,7 @@
 namespace lazuli::worker {
 
 Time Evaluation::next_work(Time now) {
-  if (machine_.heap().wants_help() || global_heap_.has_seals()) return now;
+  if (machine_.heap().wants_help() || global_heap_.has_seals() || courier_.unfiled_letters() > 0) return now;
   if (heap::this_evaluator() == 0 && is_streaming_) return kNever;
   if (!may_run_) return kNever;
   const Time next = scheduler_.next_work(now);
@@ -18,7 +18,9 @@ void Evaluation::convert(Time& now) {
   try {
     const heap::Heap::Access access(machine_.heap());
     if (machine_.evaluators() > 1) scheduler_.release();
-    if (!global_heap_.has_seals()) {
+    if (courier_.unfiled_letters() > 0) {
+      courier_.file_letter();
+    } else if (!global_heap_.has_seals()) {
       global_heap_.decode_ahead();
     } else if (global_heap_.seal()) {
       context_.node.wake();
@@ -33,7 +35,7 @@ void Evaluation::convert(Time& now) {
 }
 
 void Evaluation::run(Time& now) {
-  if (global_heap_.has_seals() ||
+  if (courier_.unfiled_letters() > 0 || global_heap_.has_seals() ||
       (may_run_ && global_heap_.has_arrivals() && scheduler_.next_work(now) > now))
     return convert(now);
   if (heap::Stock& stock = machine_.heap().stock();

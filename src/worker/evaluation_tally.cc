@@ -75,6 +75,7 @@ void Evaluation::count(wire::Tally& tally) {
   more("table_shards_lent", courier_.counters().shards_lent);
   more("table_shards_sent_on", courier_.counters().shards_sent_on);
   more("table_rounds_repeated", courier_.counters().rounds_repeated);
+  more("table_inquiries", courier_.inquiries());
   more("table_bytes_sent", courier_.bytes_sent());
   more("table_spares_recalled", courier_.spares_recalled());
   more("table_spares_lost", courier_.spares_lost());

@@ -85,7 +85,7 @@ void Worker::refuse(const std::string& reason) {
 }
 
 void Worker::on_message(net::Message message, Time now) {
-  if (!is_stopped_ && snapshots_.admit(message, now)) evaluation_->on_message(message, now);
+  if (!is_stopped_ && snapshots_.admit(message, now)) evaluation_->on_message(std::move(message), now);
 }
 
 void Worker::break_off(const std::exception& error) {

@@ -1,5 +1,6 @@
 // What tables cost beside other work and after a death, in virtual time.
 #include "node/snapshots/director.h"
+#include "policy/owner_speeds.h"
 #include "policy/referee.h"
 #include "sched/shards/letters.h"
 #include "simulation/targets.h"
@@ -136,6 +137,46 @@ TEST(Tables, ALevelThatASnapshotHasCutIsPostedAgain) {
   EXPECT_EQ(store::counter(stats, "rollbacks"), 1);
   EXPECT_GT(store::counter(stats, "table_rounds_repeated"), 0);
   EXPECT_LE(store::counter(stats, "table_rounds_repeated"), 2);
+}
+
+// A letter takes several seconds. The other nodes join between a level's targets and the guess after them.
+TEST(Tables, SlowMailIsAwaited) {
+  spdlog::set_level(spdlog::level::off);
+  const ScopedSwitch no_race(policy::kRace, false);
+  const ScopedSwitch no_retreat(policy::kRetreat, false);
+  const ScopedSwitch equal_shares(policy::kMeasuredShares, false);
+  const Program program = program_at("bench/tables/puzzle/Main.hs", {"19", "undirected"});
+  for (const size_t evaluators : {1, 3}) {
+    Cluster cluster(
+        1,
+        {.nodes = 3,
+         .network = {.bytes_per_second = 100e3},
+         .settings = {.evaluators = evaluators, .snapshots = {.interval = 1h}, .safe_points_per_run = 20000},
+         .slice = evaluators * 100ms},
+        program);
+    cluster.submit();
+    EXPECT_TRUE(cluster.run_until_answered(cluster.network().now() + 1h));
+    EXPECT_TRUE(cluster.answer().output.ends_with(",447342,859744]\n"));
+    EXPECT_GT(store::counter(cluster.status().stats(), "table_inquiries"), 0);
+    EXPECT_EQ(store::counter(cluster.status().stats(), "table_mail_missed"), 0);
+  }
+}
+
+TEST(Tables, LostMailIsPostedAgainSoon) {
+  Time lost_at = kNever;
+  Time last_posted_at;
+  const store::Stats stats = puzzle_struck_at(30, 1h, [&](Cluster& cluster) {
+    cluster.network().set_tap([&](const net::Address&, net::Message& message) {
+      const std::string head = sched::Letters::begin(sched::ShardMessage::kLetter, {}, 0);
+      if (!message.bytes.starts_with(head)) return;
+      last_posted_at = cluster.network().now();
+      if (lost_at != kNever) return;
+      lost_at = last_posted_at;
+      message.bytes.at(head.size() + 4) ^= 1;  // In the number of its first piece's exchange.
+    });
+  });
+  EXPECT_EQ(store::counter(stats, "table_rounds_repeated"), 1);
+  EXPECT_LT(last_posted_at - lost_at, sched::Letters::kLongestStall / 4);
 }
 
 TEST(Tables, ASlowNodeDoesNotSlowASearch) {

@@ -8,8 +8,10 @@
 namespace lazuli::sched {
 namespace {
 
-// Open letters share this much, within the bounds for one. Each that leaves wakes threads in four processes.
-constexpr size_t kOpenBytes = size_t{4} << 20;
+// Open letters share a part of the limit, within the bounds for one. Each that leaves wakes threads in four
+// processes.
+constexpr size_t kLeastOpenBytes = size_t{4} << 20;
+constexpr size_t kLimitPerOpen = 512;
 constexpr size_t kLeastLetterBytes = size_t{16} << 10;
 constexpr size_t kMostLetterBytes = size_t{512} << 10;
 constexpr Duration kLongestOpen = 50ms;
@@ -19,14 +21,10 @@ constexpr size_t kPiecesPerRoom = 32;
 // What is added to a message on its way out.
 constexpr size_t kEnvelopeBytes = 32;
 
-constexpr size_t kWindowBytes = size_t{2} << 20;
-constexpr size_t kBytesPerAnswer = kWindowBytes / 4;
 // Every block has a piece for every node, so while one link is slow, the others work only if its letters can
 // wait.
 constexpr size_t kMostBacklogBytes = size_t{1} << 30;
 constexpr size_t kLimitPerBacklog = 16;
-// A node that takes nothing for so long loses its queue, if that holds up the sources.
-constexpr Duration kLongestStall = 5s;
 
 constexpr size_t kZeroBytes = sizeof(table::Word) - kShardMessageMark.size() - 1;
 
@@ -34,6 +32,7 @@ constexpr size_t kZeroBytes = sizeof(table::Word) - kShardMessageMark.size() - 1
 
 Letters::Letters(ShardLinks& links, size_t limit_bytes)
     : links_(links),
+      open_bytes_(std::max(limit_bytes / kLimitPerOpen, kLeastOpenBytes)),
       backlog_bytes_(std::clamp(limit_bytes / kLimitPerBacklog, kWindowBytes, kMostBacklogBytes)) {}
 
 std::string Letters::begin(ShardMessage kind, std::span<const table::Word> head, size_t room_bytes) {
@@ -43,11 +42,17 @@ std::string Letters::begin(ShardMessage kind, std::span<const table::Word> head,
   return message;
 }
 
+std::string_view Letters::body_of(std::string_view message) {
+  ByteReader in(message);
+  in.raw(sizeof(table::Word));
+  return in.rest();
+}
+
 void Letters::add(const net::Peer& to, const table::Piece& piece) {
   const size_t bytes = piece.bytes();
   const std::scoped_lock lock(mutex_);
   Link& link = outgoing_[to];
-  const size_t full_bytes = std::clamp(kOpenBytes / outgoing_.size(), kLeastLetterBytes, kMostLetterBytes);
+  const size_t full_bytes = std::clamp(open_bytes_ / outgoing_.size(), kLeastLetterBytes, kMostLetterBytes);
   if (link.open.size() + bytes > full_bytes) close(link);
   if (link.open.empty()) {
     link.open =
@@ -60,6 +65,13 @@ void Letters::add(const net::Peer& to, const table::Piece& piece) {
 void Letters::add_whole(const net::Peer& to, std::string message) {
   const std::scoped_lock lock(mutex_);
   enqueue(outgoing_[to], std::move(message));
+}
+
+void Letters::answer(const net::Peer& to, uint64_t inquiry) {
+  const std::scoped_lock lock(mutex_);
+  Link& link = outgoing_[to];
+  close(link);
+  enqueue(link, begin(ShardMessage::kNoMore, {{inquiry}}, 0));
 }
 
 void Letters::enqueue(Link& link, std::string message) {
@@ -81,8 +93,6 @@ void Letters::flush() {
   if (open_letters_ == 0) return;
   for (auto& [peer, link] : outgoing_) close(link);
 }
-
-bool Letters::is_backed_up() const { return queued_bytes_ > backlog_bytes_; }
 
 void Letters::drop_queue(Link& link) {
   for (const std::string& message : std::exchange(link.queue, {})) queued_bytes_ -= message.size();
@@ -106,7 +116,7 @@ Time Letters::send(Time now) {
       }
       if (link.queue.empty()) continue;
       link.stalled_since = std::min(link.stalled_since, now);
-      if (!is_backed_up()) continue;
+      if (has_room()) continue;
       if (now >= link.stalled_since + kLongestStall) {
         drop_queue(link);
       } else {
@@ -128,16 +138,6 @@ void Letters::on_taken(const net::Peer& from, size_t bytes) {
   link.untaken_bytes -= std::min(bytes, link.untaken_bytes);
   link.stalled_since = kNever;
   if (!link.queue.empty()) has_news_ = true;
-}
-
-void Letters::open(const net::Peer& from, ByteReader& in) {
-  in.raw(kZeroBytes);
-  size_t& unanswered = unanswered_bytes_[from];
-  if ((unanswered += sizeof(table::Word) + in.rest().size()) >= kBytesPerAnswer) {
-    ByteWriter out = begin_message(ShardMessage::kTaken);
-    out.varint(std::exchange(unanswered, 0));
-    links_.send_about_shards(from, out.take(), net::Priority::kUrgent);
-  }
 }
 
 void Letters::on_peer_lost(const net::Peer& peer) {

@@ -1,6 +1,6 @@
 // The pieces that one node's sources post to other nodes: one letter at a time for each, and a window on the
-// bytes that it has not yet taken. Any of it may be dropped. Thread-safe, but only the loop may call what
-// sends.
+// bytes that it has not yet filed. They wait for as long as that node is not lost. Thread-safe, but only the
+// loop may call what sends.
 //
 //     post --> open letter --large, old or flushed--> queue --the window has room--> sent --Taken-->
 //     forgotten
@@ -21,18 +21,28 @@ namespace lazuli::sched {
 
 class Letters {
  public:
+  static constexpr size_t kWindowBytes = size_t{2} << 20;
+  // Only a defect lets a node that is not lost take or send nothing for so long. Mail is then given up.
+  static constexpr Duration kLongestStall = 60s;
+
   // `limit_bytes` is the job's.
   Letters(ShardLinks& links, size_t limit_bytes);
 
   void add(const net::Peer& to, const table::Piece& piece);
   // The start of a message, with room for so many more bytes.
   static std::string begin(ShardMessage kind, std::span<const table::Word> head, size_t room_bytes);
+  // What follows the zeros of such a message. Throws Error.
+  static std::string_view body_of(std::string_view message);
   // It goes by itself.
   void add_whole(const net::Peer& to, std::string message);
+  // See Note [Inquiries].
+  void answer(const net::Peer& to, uint64_t inquiry);
   // Nothing more is coming for now.
   void flush();
   // Whether sources should wait.
-  [[nodiscard]] bool is_backed_up() const;
+  [[nodiscard]] bool is_backed_up() const { return queued_bytes_ > backlog_bytes_; }
+  // Whether they should go on. To wake them stops all evaluators, so it is not done for each letter.
+  [[nodiscard]] bool has_room() const { return queued_bytes_ <= backlog_bytes_ - backlog_bytes_ / 8; }
   [[nodiscard]] size_t queued_bytes() const { return queued_bytes_; }
   [[nodiscard]] bool has_news() const { return has_news_; }
 
@@ -41,8 +51,6 @@ class Letters {
   // Returns when to call it again, unless has_news().
   Time send(Time now);
   void on_taken(const net::Peer& from, size_t bytes);
-  // Reads the zeros after a message's kind, and lets its sender know.
-  void open(const net::Peer& from, ByteReader& in);
   void on_peer_lost(const net::Peer& peer);
   [[nodiscard]] uint64_t bytes_sent() const { return bytes_sent_; }
 
@@ -60,6 +68,7 @@ class Letters {
   void drop_queue(Link& link);
 
   ShardLinks& links_;
+  const size_t open_bytes_;
   const size_t backlog_bytes_;
   std::mutex mutex_;
   std::map<net::Peer, Link> outgoing_;
@@ -69,7 +78,6 @@ class Letters {
 
   // The loop's.
   Time flush_at_ = kNever;
-  std::map<net::Peer, size_t> unanswered_bytes_;
   uint64_t bytes_sent_ = 0;
 };
 

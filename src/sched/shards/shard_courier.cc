@@ -19,9 +19,8 @@ constexpr Duration kLeastPatience = 1s;
 // A spare comes in one letter, and without it all the rounds before may have to be repeated.
 constexpr Duration kPatienceForSpare = 10s;
 
-// These two allow for a slow link.
+// It allows for a slow link.
 constexpr Duration kTimePerQueuedByte = 100ns;
-constexpr Duration kTimePerBlock = 4ms;
 
 constexpr Duration kWorkMemory = 100ms;
 
@@ -126,18 +125,32 @@ void ShardCourier::distribute(OpenExchange& exchange, const table::Piece& whole)
     const table::Piece piece{whole.origin, share.stretch, rest.take_up_to(share.stretch.last),
                              whole.is_of_set};
     if (!is_for_all && !share.is_new) continue;
-    share.owner == self_ ? deliver(&exchange, self_, piece) : letters_.add(share.owner, piece);
+    if (share.owner != self_) {
+      letters_.add(share.owner, piece);
+      continue;
+    }
+    machine_.tables().mailbox().add(piece);
+    note_delivery(&exchange, self_, piece.entries.size());
   }
 }
 
-void ShardCourier::deliver(OpenExchange* exchange, const net::Peer& from, const table::Piece& piece) {
-  machine_.tables().mailbox().add(piece);
+void ShardCourier::file_letter() {
+  incoming_.file([&](const net::Peer& from, std::string_view letter) {
+    machine_.tables().spares().give_way();
+    machine_.tables().mailbox().add(letter, [&](uint64_t exchange, size_t entries) {
+      note_delivery(find(exchange).get(), from, entries);
+    });
+  });
+  if (heap::this_evaluator() != 0) links_.wake_loop();
+}
+
+void ShardCourier::note_delivery(OpenExchange* exchange, const net::Peer& from, size_t entries) {
   if (exchange == nullptr || exchange->shards == 0) return;
   const size_t index = exchange->plan->index_of(from);
   const Time now = clock_.read({});
   const std::scoped_lock lock(mutex_);
   if (index >= exchange->deliveries.size()) return;
-  exchange->deliveries[index].entries += piece.entries.size();
+  exchange->deliveries[index].entries += entries;
   exchange->deliveries[index].took = now - exchange->opened_at;
 }
 
@@ -147,11 +160,11 @@ Value ShardCourier::after_posting(const std::optional<ShardSpares::Posted>& spar
     if (heap::this_evaluator() == 0) machine_.request_yield();
   }
   if (!spare && !letters_.is_backed_up()) return {};
+  if (!spare) waits_for_room_ = true;
   return wait_for(std::nullopt,
                   kLeastPatience + kTimePerQueuedByte * static_cast<int64_t>(letters_.queued_bytes()), spare);
 }
 
-// To give up costs about what the sources and their letters take, since all of them then run again.
 Value ShardCourier::await(const table::Claim& claim) {
   if (claim.blocks == 0) return wait_for(claim, {});
   table::Mailbox& mailbox = machine_.tables().mailbox();
@@ -160,10 +173,7 @@ Value ShardCourier::await(const table::Claim& claim) {
   if (!arrived || *arrived >= claim.blocks) return {};
   const std::shared_ptr<const OpenExchange> exchange = find(claim.exchange);
   if (!exchange || exchange->plan->share_of(claim.zone).owner != self_) return {};
-  if (!exchange->lost.empty()) return wait_for(claim, kLeastPatience);
-  const auto blocks_each = static_cast<int64_t>(claim.blocks / exchange->plan->nodes().size());
-  const Duration took = std::max(clock_.read({}) - exchange->opened_at, kTimePerBlock * blocks_each);
-  return wait_for(claim, std::max(kLeastPatience, took / 2));
+  return wait_for(claim, kLeastPatience);
 }
 
 bool ShardCourier::wants_spare(uint64_t exchange, table::Zone zone) {
@@ -175,7 +185,7 @@ bool ShardCourier::wants_spare(uint64_t exchange, table::Zone zone) {
 Value ShardCourier::keep(uint64_t exchange, table::Zone zone, std::span<const table::Run> runs) {
   const std::shared_ptr<const ShardPlan> plan = find_plan(exchange);
   const auto spare = plan ? spares_.keep(*plan, exchange, zone, runs) : std::nullopt;
-  return after_posting(spare);
+  return spare ? after_posting(spare) : Value{};
 }
 
 void ShardCourier::add_lease(Value lease, uint64_t exchange) {
@@ -226,8 +236,9 @@ void ShardCourier::start(std::span<const Value> thunks, table::Role role, const 
     letters_.flush();
   }
   if (exchanges_.size() > kMaxExchanges)
-    exchanges_.erase(
-        std::ranges::min_element(exchanges_, {}, [](const auto& each) { return each.second->opened_at; }));
+    forget(std::ranges::min_element(exchanges_, {}, [](const auto& each) {
+             return each.second->opened_at;
+           })->first);
 }
 
 void ShardCourier::set_roster(const Roster& roster) {
@@ -239,17 +250,11 @@ void ShardCourier::set_roster(const Roster& roster) {
 void ShardCourier::on_peer_lost(const net::Peer& peer, Time now) {
   owners_.on_peer_lost(peer, now);
   letters_.on_peer_lost(peer);
+  incoming_.on_peer_lost(peer);
   spares_.on_peer_lost(peer);
   known_plans_.on_peer_lost(peer);
   for (const auto& [number, exchange] : exchanges_)
     if (exchange->plan->index_of(peer) < exchange->plan->nodes().size()) exchange->lost.insert(peer);
-  // What that node had yet to send will not come.
-  for (Wait& wait : waits_) {
-    const std::shared_ptr<const OpenExchange> exchange = wait.claim ? find(wait.claim->exchange) : nullptr;
-    if (!exchange || exchange->lost.empty()) continue;
-    wait.patience = kLeastPatience;
-    wait.deadline = std::min(wait.deadline, now + kLeastPatience);
-  }
   if (next_step_ != kNever || !waits_.empty()) has_news_ = true;
 }
 
@@ -259,8 +264,8 @@ bool ShardCourier::needs_pause(std::string_view bytes) {
          kind.starts_with(static_cast<char>(ShardMessage::kShare));
 }
 
-void ShardCourier::on_message(const net::Peer& from, std::string_view bytes, Time now) {
-  ByteReader in(bytes.substr(kShardMessageMark.size()));
+void ShardCourier::on_message(const net::Peer& from, std::string bytes, Time now) {
+  ByteReader in(std::string_view(bytes).substr(kShardMessageMark.size()));
   switch (const auto kind = static_cast<ShardMessage>(in.byte())) {
     case ShardMessage::kRollCall:
       return owners_.on_roll_call(from);
@@ -276,12 +281,14 @@ void ShardCourier::on_message(const net::Peer& from, std::string_view bytes, Tim
       if (const auto exchange = find(in.word()); exchange && tasks_.on_offer(exchange, in)) has_news_ = true;
       return;
     case ShardMessage::kLetter:
-      letters_.open(from, in);
-      machine_.tables().spares().give_way();
-      table::read_pieces(in.rest(), [&](const table::Piece& piece) {
-        deliver(find(piece.origin.exchange).get(), from, piece);
-      });
-      break;
+      incoming_.add(from, std::move(bytes));
+      if (machine_.evaluators() == 1) file_letter();
+      return;
+    case ShardMessage::kInquire:
+      return letters_.answer(from, in.word());
+    case ShardMessage::kNoMore:
+      incoming_.on_no_more(from, ByteReader(Letters::body_of(bytes)).word());
+      return incoming_.note(from, bytes.size());
     case ShardMessage::kTaken:
       return letters_.on_taken(from, in.varint());
     case ShardMessage::kClose: {
@@ -289,21 +296,37 @@ void ShardCourier::on_message(const net::Peer& from, std::string_view bytes, Tim
       const uint64_t exchange = in.word();
       machine_.tables().close(exchange);
       const std::scoped_lock lock(mutex_);
-      exchanges_.erase(exchange);
-      return;
+      return forget(exchange);
     }
+    case ShardMessage::kSpare:
+    case ShardMessage::kRecalled:
+      incoming_.note(from, bytes.size());
+      return spares_.on_blocks(from, kind, std::move(bytes));
     default:
       spares_.on_message(from, kind, in);
+      look_at_waits(now);
   }
+}
+
+void ShardCourier::look_at_waits(Time now) {
   const std::scoped_lock lock(mutex_);
-  if (std::ranges::any_of(waits_, [&](Wait& wait) { return is_over(wait, now); })) has_news_ = true;
+  if (has_news_ || std::ranges::any_of(waits_, [&](Wait& wait) { return is_over(wait, now); }))
+    has_news_ = true;
+}
+
+void ShardCourier::forget(uint64_t exchange) {
+  exchanges_.erase(exchange);
+  incoming_.on_closed(exchange);
 }
 
 Time ShardCourier::send_letters(Time now) {
+  if (incoming_.has_news()) {
+    incoming_.acknowledge();
+    look_at_waits(now);
+  }
   if (!letters_.has_news() && now < next_letters_) return next_letters_;
-  const bool was_backed_up = letters_.is_backed_up();
   next_letters_ = letters_.send(now);
-  if (was_backed_up && !letters_.is_backed_up()) has_news_ = true;
+  if (letters_.has_room() && waits_for_room_.exchange(false)) has_news_ = true;
   return next_letters_;
 }
 
@@ -373,6 +396,10 @@ void ShardCourier::begin(const Round& round, Time now) {
     return machine_.resolve(round.wait.get(), table::kNotYet);
   const std::shared_ptr<const ShardPlan> plan = new_plan(round, earlier.get());
   const std::vector<net::Peer> owners = owners_of(round, (plan || !earlier ? plan : earlier->plan).get());
+  // A guess that went to another node than its target would take that along, away from its mail.
+  if (round.role == table::Role::kGuess && owners != last_targets_)
+    return machine_.resolve(round.wait.get(), table::kNotYet);
+  if (round.role == table::Role::kTargets) last_targets_ = owners;
   if (round.role == table::Role::kAgain) {
     spdlog::debug("exchange {:x}: its sources post again, after {} losses", round.exchange,
                   earlier ? earlier->lost.size() : 0);
@@ -428,7 +455,7 @@ void ShardCourier::end(uint64_t exchange, Time now) {
   lull_.on_closed(exchange);
   const std::shared_ptr<const OpenExchange> open = find(exchange);
   if (!open) return;
-  exchanges_.erase(exchange);
+  forget(exchange);
   const ShardPlan& plan = *open->plan;
   if (open->shards > 0 && open->lost.empty()) {
     size_t mail_bytes = 0;
@@ -448,11 +475,15 @@ bool ShardCourier::is_over(Wait& wait, Time now) {
   if (wait.spare) {
     wait.deadline = std::min(wait.deadline, now + wait.patience);
     if (now < wait.deadline && spares_.is_on_its_way(*wait.spare)) return false;
-    spares_.stop_awaiting(*std::exchange(wait.spare, std::nullopt));
-    wait.deadline = kNever;
+    spares_.stop_awaiting(*wait.spare);
+    return true;
   }
   // A queue that does not move is dropped.
-  if (!wait.claim) return !letters_.is_backed_up();
+  if (!wait.claim) {
+    if (letters_.has_room()) return true;
+    waits_for_room_ = true;
+    return false;
+  }
   if (wait.claim->blocks == 0) {
     const auto mending = mendings_.find(wait.claim->exchange);
     return mending == mendings_.end() || mending->second.has_ended ||
@@ -461,8 +492,27 @@ bool ShardCourier::is_over(Wait& wait, Time now) {
   if (wait.deadline == kNever) wait.deadline = now + wait.patience;
   const std::optional<size_t> arrived = machine_.tables().mailbox().count(*wait.claim);
   if (!arrived || *arrived >= wait.claim->blocks) return true;
-  if (std::exchange(wait.arrived, *arrived) != *arrived) wait.deadline = now + wait.patience;
-  return now >= wait.deadline;
+  if (std::exchange(wait.arrived, *arrived) != *arrived) {
+    wait.deadline = now + wait.patience;
+    wait.inquiry = 0;
+  }
+  return is_in_vain(wait, *wait.claim, now);
+}
+
+// To give up has all the sources run again. See Note [Inquiries].
+bool ShardCourier::is_in_vain(Wait& wait, const table::Claim& claim, Time now) {
+  if (wait.inquiry != 0) return now >= wait.deadline || incoming_.is_answered(wait.inquiry);
+  if (now < wait.deadline) return false;
+  const auto exchange = exchanges_.find(claim.exchange);
+  if (exchange == exchanges_.end()) return true;
+  const ShardPlan& plan = *exchange->second->plan;
+  std::vector<net::Peer> senders(plan.nodes().begin(), plan.nodes().end());
+  senders.push_back(plan.maker());
+  std::erase_if(
+      senders, [&](const net::Peer& node) { return node == self_ || exchange->second->lost.contains(node); });
+  wait.inquiry = incoming_.inquire(claim.exchange, senders, wait.deadline - wait.patience, now);
+  wait.deadline = now + Letters::kLongestStall;
+  return incoming_.is_answered(wait.inquiry);
 }
 
 void ShardCourier::end_waits(Time now) {

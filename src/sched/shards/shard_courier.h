@@ -24,6 +24,7 @@
 
 #include "graph/global_heap.h"
 #include "sched/scheduler.h"
+#include "sched/shards/incoming_letters.h"
 #include "sched/shards/known_plans.h"
 #include "sched/shards/letters.h"
 #include "sched/shards/lull.h"
@@ -57,7 +58,11 @@ class ShardCourier : private table::Courier {
   // Whether on_message() needs the evaluators stopped.
   static bool needs_pause(std::string_view bytes);
   // Throws Error on malformed bytes.
-  void on_message(const net::Peer& from, std::string_view bytes, Time now);
+  void on_message(const net::Peer& from, std::string bytes, Time now);
+
+  // These two are for any evaluator. The second needs heap::Heap::Access, and throws Error.
+  [[nodiscard]] size_t unfiled_letters() const { return incoming_.unfiled(); }
+  void file_letter();
 
   // Sends letters, while the evaluators run. Returns when to call it again.
   Time send_letters(Time now);
@@ -76,6 +81,7 @@ class ShardCourier : private table::Courier {
   [[nodiscard]] uint64_t spares_recalled() const { return spares_.recalled(); }
   [[nodiscard]] uint64_t spares_lost() const { return spares_.lost(); }
   [[nodiscard]] uint64_t sources_shared() const { return tasks_.shared(); }
+  [[nodiscard]] uint64_t inquiries() const { return incoming_.inquiries(); }
   [[nodiscard]] uint64_t bytes_sent() const { return letters_.bytes_sent(); }
 
  private:
@@ -101,14 +107,15 @@ class ShardCourier : private table::Courier {
     bool has_ended = false;
     Time until;  // No other begins before.
   };
-  // For pieces, or without a claim for room to post.
+  // For pieces, for a spare to arrive, or with neither for room to post.
   struct Wait {
     heap::Handle remote;
     std::optional<table::Claim> claim;
-    std::optional<ShardSpares::Posted> spare;  // Without a claim, it first waits for this to arrive.
-    Duration patience{};                       // It ends once nothing has come of it for so long.
+    std::optional<ShardSpares::Posted> spare;
+    Duration patience{};  // It ends once nothing has come of it for so long.
     size_t arrived = 0;
     Time deadline = kNever;
+    uint64_t inquiry = 0;  // It has begun after the last progress.
   };
 
   Value place(Value thunks, uint64_t exchange, table::Role role) override;
@@ -129,7 +136,7 @@ class ShardCourier : private table::Courier {
   void tell_loop();
   [[nodiscard]] bool may_spread() const { return has_peers_ && !scheduler_.drops_sparks(); }
   void distribute(OpenExchange& exchange, const table::Piece& whole);
-  void deliver(OpenExchange* exchange, const net::Peer& from, const table::Piece& piece);
+  void note_delivery(OpenExchange* exchange, const net::Peer& from, size_t entries);
   Value after_posting(const std::optional<ShardSpares::Posted>& spare = {});
   // These two give null unless it is open here.
   std::shared_ptr<OpenExchange> find(uint64_t exchange);
@@ -149,7 +156,10 @@ class ShardCourier : private table::Courier {
   void on_assign(const net::Peer& from, ByteReader& in, Time now);
   void on_share(const net::Peer& from, ByteReader& in);
   void end(uint64_t exchange, Time now);
+  void forget(uint64_t exchange);
   bool is_over(Wait& wait, Time now);
+  bool is_in_vain(Wait& wait, const table::Claim& claim, Time now);
+  void look_at_waits(Time now);
   void end_waits(Time now);
 
   machine::Machine& machine_;
@@ -160,8 +170,10 @@ class ShardCourier : private table::Courier {
   const net::Peer self_;
   std::atomic<bool> has_peers_;
   Letters letters_{links_, machine_.heap().limit_bytes()};
+  IncomingLetters incoming_{links_};
   ShardSpares spares_{machine_, heap_, links_, letters_, self_};
   std::atomic<bool> has_news_ = false;
+  std::atomic<bool> waits_for_room_ = false;  // Some source may.
 
   std::mutex mutex_;  // For all up to the loop's, which needs it only while evaluators run.
   std::map<uint64_t, std::shared_ptr<OpenExchange>> exchanges_;
@@ -177,6 +189,7 @@ class ShardCourier : private table::Courier {
   // The loop's.
   ShardOwners owners_{self_, links_, machine_.evaluators(), machine_.heap().limit_bytes()};
   KnownPlans known_plans_;
+  std::vector<net::Peer> last_targets_;  // Their owners.
   bool wants_roster_ = false;
   Lull lull_;
   ShardTasks tasks_{machine_, scheduler_.tasks(), heap_, links_, self_};

@@ -5,18 +5,20 @@
 //   Present             the node's threads, and the job's limit of memory there
 //   Assign              role, exchange or 0, its plan as in KnownPlans unless that is 0, and perhaps a loan
 //   Letter              a table::Letter
-//   Taken               how many more bytes of letters have come
+//   Taken               how many more bytes of letters have been filed
+//   Inquire             the inquiry's number
+//   NoMore              the same
 //   Close               exchange
 //   Offer               exchange, the helper's index in its plan, hops so far
 //   Share               exchange, a loan
-//   Spare               exchange, zone, a table::Letter
+//   Spare               exchange, zone, the part's number, how many parts there are, a table::Letter
 //   Kept                exchange, zone
 //   Recall              exchange, zone, the exchange that the answer is for
 //   Recalled            that exchange, zone, a table::Letter or nothing
 //   Forget              exchanges
 //   Tip                 exchange, zone, the node that has that spare
 //
-// Zeros follow the kind of a message that has a letter, so that its words are aligned.
+// Zeros follow the kind of a message that goes with the letters, so that its words are aligned.
 #pragma once
 
 #include <cstdint>
@@ -34,6 +36,8 @@ enum class ShardMessage : uint8_t {
   kAssign,
   kLetter,
   kTaken,
+  kInquire,
+  kNoMore,
   kClose,
   kOffer,
   kShare,

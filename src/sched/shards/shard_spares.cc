@@ -9,6 +9,15 @@
 #include "graph/snapshots/crossings.h"
 
 namespace lazuli::sched {
+namespace {
+
+table::Zone read_zone(ByteReader& in) {
+  const table::Zone zone{in.word()};
+  if (zone.number == 0 || zone.number > UINT32_MAX) throw Error("malformed message: a spare has no shard");
+  return zone;
+}
+
+}  // namespace
 
 ShardSpares::ShardSpares(machine::Machine& machine, graph::GlobalHeap& heap, ShardLinks& links,
                          Letters& letters, const net::Peer& self)
@@ -25,21 +34,20 @@ std::optional<ShardSpares::Posted> ShardSpares::keep(const ShardPlan& plan, uint
   constexpr std::array<table::Word, table::block_words(0, 0, 0)> kNoEntries{};
   const table::Run none(kNoEntries);
   if (runs.empty()) runs = {&none, 1};
-  size_t bytes = 0;
-  for (const table::Run run : runs) bytes += sizeof(table::Word) + run.size_bytes();
-  std::string message = Letters::begin(ShardMessage::kSpare, {{exchange, zone.number}}, bytes);
-  for (const table::Run run : runs) table::add_run(message, run);
-  if (*partner == self_) {
-    machine_.tables().spares().keep(exchange, zone, std::string_view(message).substr(message.size() - bytes));
-    return std::nullopt;
-  }
   const Posted spare{*partner, exchange, zone.number};
-  {
+  if (*partner != self_) {
     const std::scoped_lock lock(mutex_);
     on_their_way_.insert(spare);
   }
-  letters_.add_whole(*partner, std::move(message));
-  return spare;
+  // A part for each block, since large buffers are mapped afresh in every process on the way.
+  for (size_t part = 0; part < runs.size(); ++part) {
+    std::string message = Letters::begin(ShardMessage::kSpare, {{exchange, zone.number, part, runs.size()}},
+                                         sizeof(table::Word) + runs[part].size_bytes());
+    table::add_run(message, runs[part]);
+    *partner == self_ ? on_blocks(self_, ShardMessage::kSpare, std::move(message))
+                      : letters_.add_whole(*partner, std::move(message));
+  }
+  return *partner == self_ ? std::nullopt : std::optional(spare);
 }
 
 bool ShardSpares::is_on_its_way(const Posted& spare) {
@@ -154,6 +162,18 @@ void ShardSpares::deliver(uint64_t reply, table::Zone zone, std::string_view let
   machine_.tables().mailbox().add_spare(reply, zone, letter);
 }
 
+void ShardSpares::on_blocks(const net::Peer& from, ShardMessage kind, std::string message) {
+  ByteReader in(Letters::body_of(message));
+  const uint64_t exchange = in.word();
+  const table::Zone zone = read_zone(in);
+  if (kind == ShardMessage::kRecalled) return deliver(exchange, zone, in.rest());
+  const table::Spares::Part part{in.word(), in.word(), message.size() - in.rest().size()};
+  if (!machine_.tables().spares().keep(exchange, zone, std::move(message), part) || from == self_) return;
+  ByteWriter out = begin_message(ShardMessage::kKept);
+  for (const uint64_t word : {exchange, zone.number}) out.word(word);
+  links_.send_about_shards(from, out.take(), net::Priority::kUrgent);
+}
+
 void ShardSpares::on_message(const net::Peer& from, ShardMessage kind, ByteReader& in) {
   table::Spares& spares = machine_.tables().spares();
   if (kind == ShardMessage::kForget) {
@@ -165,16 +185,8 @@ void ShardSpares::on_message(const net::Peer& from, ShardMessage kind, ByteReade
     }
     return;
   }
-  if (kind == ShardMessage::kSpare || kind == ShardMessage::kRecalled) letters_.open(from, in);
   const uint64_t exchange = in.word();
-  const table::Zone zone{in.word()};
-  if (zone.number == 0 || zone.number > UINT32_MAX) throw Error("malformed message: a spare has no shard");
-  if (kind == ShardMessage::kSpare) {
-    spares.keep(exchange, zone, in.rest());
-    ByteWriter out = begin_message(ShardMessage::kKept);
-    for (const uint64_t word : {exchange, zone.number}) out.word(word);
-    return links_.send_about_shards(from, out.take(), net::Priority::kUrgent);
-  }
+  const table::Zone zone = read_zone(in);
   if (kind == ShardMessage::kTip) {
     const net::Peer partner = net::Peer::from_bytes(in.rest());
     const std::scoped_lock lock(mutex_);
@@ -182,7 +194,6 @@ void ShardSpares::on_message(const net::Peer& from, ShardMessage kind, ByteReade
     return;
   }
   if (kind == ShardMessage::kKept) return stop_awaiting({from, exchange, zone.number});
-  if (kind == ShardMessage::kRecalled) return deliver(exchange, zone, in.rest());
   if (kind != ShardMessage::kRecall) throw Error("malformed message about shards");
   const table::Letter letter = spares.find(exchange, zone);
   letters_.add_whole(

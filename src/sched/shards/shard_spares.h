@@ -55,7 +55,9 @@ class ShardSpares : private heap::Roots {
   // has one by now. See Note [Leased recipes].
   std::string lend(uint64_t exchange, std::span<const Value> thunks, const net::Peer& owner);
   void step(const ShardOwners& owners);
-  // For the kinds from kSpare on. Throws Error.
+  // These two throw Error. The first is for kSpare and kRecalled, and the second for the other kinds from
+  // kSpare on.
+  void on_blocks(const net::Peer& from, ShardMessage kind, std::string message);
   void on_message(const net::Peer& from, ShardMessage kind, ByteReader& in);
   [[nodiscard]] uint64_t recalled() const { return recalled_; }
   // Those that were needed, and that their partners did not have.

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <set>
+#include <thread>
 
 #include "base/error.h"
 #include "table/spares.h"
@@ -26,7 +27,7 @@ Letter letter_from(Origin origin, Stretch stretch = {}) {
 }
 
 void deliver(Mailbox& mailbox, const Letter& letter) {
-  read_pieces(letter, [&](const Piece& piece) { mailbox.add(piece); });
+  mailbox.add(letter, [](uint64_t, size_t) {});
 }
 
 Samples posted_to(Zone zone, uint32_t blocks) {
@@ -198,10 +199,46 @@ TEST(Mailbox, RefusesADamagedSetOrStaysInsideIt) {
   EXPECT_GT(refused, 30);
 }
 
+TEST(Mailbox, FilesALetterOfManyShardsFromSeveralThreads) {
+  constexpr int kDepth = 10;
+  constexpr uint32_t kLetters = 4;
+  constexpr uint32_t kPiecesEach = 6;
+  Mailbox mailbox(kAmple);
+  std::set<Word> posted;
+  std::vector<Letter> letters(kLetters);
+  for (uint32_t number = 0; number < kLetters * kPiecesEach; ++number) {
+    const std::vector<Word> hashes = set_numbered(number, 3000);
+    posted.insert(hashes.begin(), hashes.end());
+    const Entries dealt = deal({hashes, Layout::kHashes}, kDepth);
+    for (const uint64_t exchange : {7, number % 3 == 0 ? 8 : 7})
+      add_piece(letters[number % kLetters], {{exchange, (1 << kDepth) + number}, {}, dealt, true});
+  }
+  std::vector<std::thread> threads;
+  for (const Letter& letter : letters) threads.emplace_back([&] { deliver(mailbox, letter); });
+  for (std::thread& thread : threads) thread.join();
+  EXPECT_EQ(mailbox.count({8, {}, 0}), kLetters * kPiecesEach / 3);
+  std::vector<Word> found;
+  for (size_t shard = 0; shard < 1 << kDepth; ++shard)
+    for (const table::Run run :
+         mailbox.find({7, Zone::of_shard(kDepth, shard), kLetters * kPiecesEach})->runs)
+      std::ranges::copy(unpacked(run).hashes(), std::back_inserter(found));
+  EXPECT_TRUE(std::ranges::equal(found, posted));
+}
+
+TEST(Spares, AreFoundOnlyWithAllOfTheirParts) {
+  Spares spares(1 << 20);
+  EXPECT_FALSE(spares.keep(1, {4}, "--first ", {0, 3, 2}));
+  EXPECT_TRUE(spares.keep(1, {4}, "--third", {2, 3, 2}));
+  EXPECT_EQ(spares.find(1, {4}), "");
+  for (size_t number = 0; const char* part : {"--first ", "--second ", "--third"})
+    spares.keep(1, {4}, part, {number++, 3, 2});
+  EXPECT_EQ(spares.find(1, {4}), "first second third");
+}
+
 TEST(Spares, DropsTheOldestExchangeAtItsLimit) {
   const Letter letter = letter_from({});
   Spares spares(letter.size() * 5 / 2);
-  for (const uint64_t exchange : {1, 2, 3}) spares.keep(exchange, {4}, letter);
+  for (const uint64_t exchange : {1, 2, 3}) spares.keep(exchange, {4}, letter, {});
   EXPECT_TRUE(spares.find(1, {4}).empty());
   EXPECT_TRUE(spares.find(2, {5}).empty());
   EXPECT_EQ(spares.find(2, {4}), letter);
@@ -255,7 +292,7 @@ TEST_F(OnDisk, MailThatFillsTheDiskIsDropped) {
 
 TEST_F(OnDisk, SparesBeyondTheLimitAreKept) {
   for (uint32_t number = 0; number < kBlocks; ++number)
-    spares_.keep(number, {4}, letter_from({0, 4, number}));
+    spares_.keep(number, {4}, letter_from({0, 4, number}), {});
   EXPECT_LE(spares_.bytes(), kLimitBytes);
   for (uint32_t number = 0; number < kBlocks; ++number)
     EXPECT_EQ(spares_.find(number, {4}), letter_from({0, 4, number}));
@@ -263,7 +300,7 @@ TEST_F(OnDisk, SparesBeyondTheLimitAreKept) {
 
 TEST_F(OnDisk, TheOldestSparesLeaveHalfOfItFree) {
   const Letter letter(kDiskBytes / 16, 'x');
-  for (uint32_t number = 0; number < kBlocks; ++number) spares_.keep(number, {4}, letter);
+  for (uint32_t number = 0; number < kBlocks; ++number) spares_.keep(number, {4}, letter, {});
   spares_.shed();
   EXPECT_GE(disk_.room_bytes(), kDiskBytes / 2);
   EXPECT_TRUE(spares_.find(0, {4}).empty());
@@ -272,7 +309,7 @@ TEST_F(OnDisk, TheOldestSparesLeaveHalfOfItFree) {
 
 TEST_F(OnDisk, WhatIsDamagedCountsAsMissing) {
   post(7, kBlocks);
-  spares_.keep(7, {4}, letter_from({}));
+  spares_.keep(7, {4}, letter_from({}), {});
   spares_.shed();
   emptied_file();
   EXPECT_EQ(mailbox_.find({7, {16}, kBlocks}), nullptr);
