@@ -192,6 +192,13 @@ TEST(Optimise, FloatsACostlyListThatGhcWouldNotFuse) {
   EXPECT_EQ(sorted.allocations(), 0U) << sorted.text();
 }
 
+TEST(Optimise, FusesALargeConsumerWithTheListOfEachBranch) {
+  const Subject subject(
+      "f :: Int -> Int\nf n = sum [y | x <- if n > 0 then [0 .. n] else [0, -1 .. n], y <- [x * x .. x + n], "
+      "odd y]");
+  EXPECT_EQ(subject.allocations(), 0U) << subject.text();
+}
+
 TEST(Optimise, SpecialisesASearchForARecordOfFunctions) {
   const Subject subject(R"(
 data Problem = Problem {next :: Int -> [Int], goal :: Int -> Bool}
