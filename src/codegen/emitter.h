@@ -1,4 +1,4 @@
-// The state that emit_control.cc, emit_calls.cc, emit_primitives.cc and emit_slots.cc share.
+// The state that the files emit_*.cc share.
 //
 // Values are plain 64-bit integers, which LLVM cannot tell from any others. A call that may collect is a
 // statepoint: it takes the roots and gives each a new name, so no address is used across it.
@@ -107,6 +107,15 @@ class Emitter {
   void write_pointer(const Instruction& instruction, Word object, Word slot, Word value);
   Word constructor_index(const Instruction& instruction);
   void push_log(size_t register_offset, const Words& items);
+
+  // emit_lanes.cc
+  llvm::Type* lanes_type(unsigned bits = 64);
+  Word get_lanes(const Atom& atom);
+  void spread(const Instruction& instruction);
+  void lanewise(const Instruction& instruction);
+  Word narrowed(Primitive primitive, Word a, Word b);
+  void access_lanes(const Instruction& instruction);
+  Word reduce(Primitive primitive, Word lanes);
 
   // emit_slots.cc. These pass over what has no slot.
   void make_slots();

@@ -13,10 +13,10 @@ namespace lazuli::codegen {
 namespace {
 
 constexpr std::array<std::string_view, static_cast<size_t>(Op::Trap) + 1> kOpNames = {
-    "move",    "primitive", "load",          "allocate", "box",       "unbox",
-    "shorten", "evaluate",  "evaluate_word", "constant", "find_code", "find_cell",
-    "call",    "blackhole", "safe_point",    "jump",     "switch",    "return",
-    "enter",   "update",    "tail_call",     "trap"};
+    "move",       "primitive",     "load",      "allocate",  "box",       "unbox",  "shorten",
+    "evaluate",   "evaluate_word", "constant",  "find_code", "find_cell", "call",   "blackhole",
+    "safe_point", "spread",        "lanewise",  "reduce",    "jump",      "switch", "return",
+    "enter",      "update",        "tail_call", "trap"};
 constexpr std::array<std::string_view, 5> kSymbolNames = {"code", "header", "slot", "object", "stub"};
 
 void write_numbers(ByteWriter& out, const auto& numbers) {
@@ -54,6 +54,8 @@ std::string to_text(const Instruction& instruction) {
   if (!instruction.results.empty()) text += fmt::format("v{} = ", fmt::join(instruction.results, ", v"));
   text += instruction.op == Op::Primitive ? info(instruction.primitive).name
                                           : kOpNames.at(static_cast<size_t>(instruction.op));
+  if (instruction.op == Op::Lanewise || instruction.op == Op::Reduce)
+    text += fmt::format(" {}", info(instruction.primitive).name);
   for (const Atom& atom : instruction.args) text += " " + to_text(atom);
   if (instruction.number != 0) text += fmt::format(" {:+}", instruction.number);
   if (!instruction.cases.empty()) text += fmt::format(" [{:#x}]", fmt::join(instruction.cases, " "));

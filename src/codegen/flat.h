@@ -25,6 +25,8 @@ using core::Rep;
 using Local = uint32_t;
 using Label = uint32_t;  // A node's index.
 
+inline constexpr int64_t kLanes = 8;  // The Words in a local of Rep::Lanes.
+
 // A number that is known only once blocks are mapped.
 struct Symbol {
   enum class Kind : uint8_t {
@@ -79,6 +81,11 @@ enum class Op : uint8_t {
   Call,          // results = args[0](the other args)
   Blackhole,     // Claims the thunk args[0], or else enters it again.
   SafePoint,
+
+  // For vector loops. A number stands for itself in every lane.
+  Spread,    // results[0] = lanes that start at args[0], and go up by `number`
+  Lanewise,  // Primitive, in each lane. An access has one store and one index, which goes up by `number`
+  Reduce,    // results[0] = the lanes of args[0], combined by `primitive`
 
   // One of these ends each node.
   Jump,      // to targets[0]

@@ -17,6 +17,7 @@ constexpr size_t kMostLive = 96;
 
 void assign_slots(Procedure& procedure, const Locals& crowd) {
   for (const Local local : crowd) {
+    if (procedure.locals[local] == Rep::Lanes) continue;
     // The stack map must say which root is the thunk.
     if (!procedure.is_thunk() || local != procedure.params.back())
       procedure.slots.try_emplace(local, procedure.slots.size());

@@ -22,11 +22,13 @@ class Guards {
   Atom compute(Primitive primitive, Atom a, Atom b);
   // Goes on only if the Word is not 0.
   void require(Atom condition);
+  void require_tagged(Atom value);
+  // Goes on only if the value is Bytes.
+  Atom length_of_bytes(Atom value);
   [[nodiscard]] bool has_checked(Atom value, Header record) const;
 
  private:
   void require_equal(Atom word, uint64_t wanted);
-  void require_tagged(Atom value);
   void require_object(Atom value);
   void require_record(Atom value, Header record);
   void require_box(Atom value);

@@ -15,9 +15,12 @@ using llvm::BitVector;
 
 bool is_dead(const Instruction& instruction, const BitVector& live) {
   switch (instruction.op) {
+    case Op::Lanewise:
+      return !instruction.results.empty() && !live[instruction.results[0]];
     case Op::Primitive:
       if (info(instruction.primitive).purity == PrimitiveInfo::Purity::Effect) return false;
       [[fallthrough]];
+    case Op::Spread:
     case Op::Move:
     case Op::Load:
     case Op::Allocate:

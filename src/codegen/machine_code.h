@@ -10,7 +10,7 @@
 
 namespace lazuli::codegen {
 
-inline constexpr uint32_t kProcedureAlignment = 16;
+inline constexpr uint32_t kProcedureAlignment = 32;  // That of the constants of vector loops.
 
 // The linker adds the value of a target to what the bytes hold at `offset`.
 struct Fixup {

@@ -21,6 +21,7 @@ void open_arrays(Procedure& procedure) {
   open_loops(procedure);
   expand_cell_searches(procedure);
   order_nodes(procedure);
+  vectorise_loops(procedure);
 }
 
 void finish(Procedure& procedure, uint32_t id, uint32_t first_in_group) {

@@ -12,11 +12,12 @@ void order_nodes(Procedure& procedure);
 
 void propagate_copies(Procedure& procedure);
 
-// These three run only where there are arrays or Cells.
+// These four run only where there are arrays or Cells.
 void share_openings(Procedure& procedure);
 void open_loops(Procedure& procedure);
 // Replaces each Op::FindCell by a test, and a call for where that fails.
 void expand_cell_searches(Procedure& procedure);
+void vectorise_loops(Procedure& procedure);
 
 void remove_needless_evaluations(Procedure& procedure);
 

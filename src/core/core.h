@@ -23,7 +23,7 @@
 
 namespace lazuli::core {
 
-enum class Rep : uint8_t { Pointer, Word, Double };
+enum class Rep : uint8_t { Pointer, Word, Double, Lanes };  // Only flat code has the last.
 
 struct DataType;
 struct Expr;
