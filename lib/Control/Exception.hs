@@ -9,7 +9,7 @@ import Lazuli.Prim (lazy)
 import System.Exit (ExitCode, exitWith)
 
 evaluate :: a -> IO a
-evaluate x = action (\token input -> case lazy x of !value -> lazy (Outcome token input value))
+evaluate x = action (\token input state -> case lazy x of !value -> lazy (Outcome token input state value))
 
 -- | It checks, as under GHC without -O.
 assert :: Located => Bool -> a -> a

@@ -1,7 +1,7 @@
 -- | Trees with any number of children.
 module Data.Tree
-  ( Tree (..), Forest, unfoldTree, unfoldForest, unfoldTreeM, unfoldForestM, foldTree, flatten, levels
-  , drawTree, drawForest
+  ( Tree (..), Forest, unfoldTree, unfoldForest, unfoldTreeM, unfoldForestM, unfoldTreeM_BF, unfoldForestM_BF
+  , foldTree, flatten, levels, drawTree, drawForest
   ) where
 
 import Control.DeepSeq (NFData (..))
@@ -51,6 +51,17 @@ unfoldTreeM grow seed = grow seed >>= \(x, seeds) -> Node x <$> unfoldForestM gr
 
 unfoldForestM :: Monad m => (b -> m (a, [b])) -> [b] -> m [Tree a]
 unfoldForestM grow = mapM (unfoldTreeM grow)
+
+unfoldTreeM_BF :: Monad m => (b -> m (a, [b])) -> b -> m (Tree a)
+unfoldTreeM_BF grow seed = head <$> unfoldForestM_BF grow [seed]
+
+unfoldForestM_BF :: Monad m => (b -> m (a, [b])) -> [b] -> m [Tree a]
+unfoldForestM_BF _ [] = pure []
+unfoldForestM_BF grow seeds = mapM grow seeds >>= \level -> share level <$> unfoldForestM_BF grow (concatMap snd level)
+  where
+    share [] _ = []
+    share ((x, own) : others) below = case splitAt (length own) below of
+      (children, rest) -> Node x children : share others rest
 
 foldTree :: (a -> [b] -> b) -> Tree a -> b
 foldTree f (Node x children) = f x (map (foldTree f) children)

@@ -3,7 +3,7 @@
 -- | Every name that the compiler uses to translate syntax and to derive instances.
 module Lazuli.Builtin
   ( Int, Word, Word64, Char, Double, Float, Bytes, Box (..), Bool (..), Ordering (..), Integer (..), Ratio (..)
-  , IO, Outcome, Eq (..), Ord (..), Show (..), Read (..), Enum (..), Bounded (..), Ix (..)
+  , IO, Outcome, RealWorld, Eq (..), Ord (..), Show (..), Read (..), Enum (..), Bounded (..), Ix (..)
   , Num (..), Fractional (..), Monad (..), MonadFail (..)
   , build, augment, foldr, oneShot, map, zip, error, otherwise, not, (&&), (.), seq
   , showParen, showString, readDerived, readConstructor, readField, readListPrecDefault, applyAll, applyEach

@@ -64,16 +64,16 @@ rawContents = inputPieces >>= \pieces -> pure $! concatenate pieces
 
 -- | The rest of the input, which is read only as far as it is demanded.
 inputPieces :: IO [ByteString]
-inputPieces = action $ \token input -> case input of
+inputPieces = action $ \token input state -> case input of
   Taken -> taken
-  _ -> Outcome token Taken $ atNextByte token input $ \number bytes at ->
+  _ -> Outcome token Taken state $ atNextByte token input $ \number bytes at ->
     restOf bytes at : if bytesLength bytes == 0 then [] else chunksFrom inputChunk (number + 1)
 
 restOf :: Bytes -> Int -> ByteString
 restOf bytes at = Slice bytes at (bytesLength bytes - at)
 
 rawLine :: IO ByteString
-rawLine = action $ \token input ->
+rawLine = action $ \token input state ->
   let search pieces !number !bytes !from !at
         | at < bytesLength bytes && indexByte bytes at /= 10 = search pieces number bytes from (at + 1)
         | at < bytesLength bytes = finish (Undecoded number bytes (at + 1))
@@ -82,7 +82,7 @@ rawLine = action $ \token input ->
         | otherwise = finish (Undecoded number bytes at)
         where
           piece = Slice bytes from (at - from)
-          finish rest = Outcome token rest $! concatenate (reverse (piece : pieces))
+          finish rest = Outcome token rest state $! concatenate (reverse (piece : pieces))
    in atNextByte token input (\number bytes at -> search [] number bytes at at)
 
 rawFile :: FilePath -> IO ByteString

@@ -35,20 +35,25 @@ open path mode = nextNumber >>= \number -> case fileNumber (packPath path) of
         letter = case mode of
           WriteMode -> 'w'
           AppendMode -> 'a'
-     in command letter name 0 >> putStr path >> output (emitAscii mark) >> pure (File name path)
+     in command letter name 0 >> writingAs False (putStr path) >> output (emitAscii mark) >> pure (File name path)
   _ -> stop (error (path ++ " is attached to the job, and cannot be written"))
 
 close :: File -> IO ()
 close (File name _) = command 'c' name mark
 
--- | What the action prints goes to the file.
-within :: File -> IO () -> IO ()
+writingAs :: Bool -> IO () -> IO ()
+{-# INLINE writingAs #-}
+writingAs binary write = isBinary Writing >>= \before -> setBinary Writing binary >> write >> setBinary Writing before
+
+-- | What the action prints goes to the file, in binary mode or not.
+within :: File -> Bool -> IO () -> IO ()
 {-# INLINE within #-}
-within (File name _) write = command 's' name mark >> write >> output (emitAscii (mark + shiftLeft (ord 's') 8 + shiftLeft mark 16))
+within (File name _) binary write =
+  command 's' name mark >> writingAs binary write >> output (emitAscii (mark + shiftLeft (ord 's') 8 + shiftLeft mark 16))
 
 writeWith :: IOMode -> FilePath -> IO () -> IO ()
 {-# INLINE writeWith #-}
-writeWith mode path write = open path mode >>= \file -> within file write >> close file
+writeWith mode path write = open path mode >>= \file -> within file False write >> close file
 
 writeFile, appendFile :: FilePath -> String -> IO ()
 writeFile path text = writeWith WriteMode path (putStr text)

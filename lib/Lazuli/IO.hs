@@ -5,11 +5,14 @@
 --
 -- An action passes along a token, which puts its writes in order, and what is left of the input. The input is
 -- not named until an action asks for it, so a program that never reads it holds no reference to InputChunk.
+--
+-- It also passes along a token of "Lazuli.ST". So to the runtime, main's mutable state is that of one long runST.
 module Lazuli.IO
   ( IO, IOError, FilePath, runMain, userError, ioError
   , putChar, putStr, putStrLn, print
   , getArgs, getChar, getLine, getContents, interact, readIO, readLn, isEOF, readFile
   , Input (..), Outcome (..), action, output, stop, taken, atNextByte, fileChunks, nextNumber
+  , RealWorld, onState, Direction (..), isBinary, setBinary
   ) where
 
 import Lazuli.Base
@@ -22,10 +25,14 @@ import Lazuli.Prim
 import Lazuli.Read
 import Lazuli.Show
 import Lazuli.Text
+import Lazuli.Token
 
-newtype IO a = IO (Int -> Input -> Outcome a)
+newtype IO a = IO (Int -> Input -> Token -> Outcome a)
 
-data Outcome a = Outcome !Int Input a
+data Outcome a = Outcome !Int Input Token a
+
+-- | The thread of main's state.
+data RealWorld
 
 -- | 'Undecoded' is a place in a numbered chunk. The input stays bytes until it is read, as text or as bytes.
 data Input = Untouched | Undecoded !Int !Bytes !Int | Taken
@@ -36,16 +43,22 @@ newtype IOError = UserError String
 
 -- | A function that gives an action may take the action's arguments too. That turns a chain of actions into a loop,
 -- which would otherwise be kept whole for as long as main is.
-action :: (Int -> Input -> Outcome a) -> IO a
+action :: (Int -> Input -> Token -> Outcome a) -> IO a
 {-# INLINE action #-}
-action step = IO (actionShot (\ !token -> actionShot (\input -> step token input)))
+action step = IO (actionShot (\ !token -> actionShot (\input -> actionShot (\state -> step token input state))))
 
-perform :: IO a -> Int -> Input -> Outcome a
+perform :: IO a -> Int -> Input -> Token -> Outcome a
 {-# INLINE perform #-}
 perform (IO step) = step
 
+-- | The region has two more words than that of a runST, for the global generator.
 runMain :: IO a -> b -> ()
-runMain main _ = case perform main 0 Untouched of Outcome _ _ _ -> ()
+runMain main _ = let !region = newBytes 32 in case perform main 0 Untouched region of
+  Outcome _ _ state _ -> writeByte state 0 1 `seq` ()
+
+onState :: (Token -> Step a) -> IO a
+{-# INLINE onState #-}
+onState step = action (\token input state -> case step state of Step next x -> Outcome token input next x)
 
 instance Functor IO where
   fmap f m = m >>= \x -> pure (f x)
@@ -53,7 +66,7 @@ instance Functor IO where
 instance Applicative IO where
   {-# INLINE (*>) #-}
   {-# INLINE traverseList #-}
-  pure x = action (\token input -> Outcome token input x)
+  pure x = action (\token input state -> Outcome token input state x)
   mf <*> m = mf >>= \f -> fmap f m
   a *> b = a >>= \_ -> b
   traverseList f xs = traverseInTurn f xs
@@ -63,11 +76,19 @@ instance Monad IO where
   {-# INLINE foldActions #-}
   foldActions f start xs = foldActionsOnce f start xs
   isSequential _ = True
-  m >>= f = action $ \token input -> case perform m token input of
-    Outcome token' input' x -> perform (f x) token' input'
+  m >>= f = action $ \token input state -> case perform m token input state of
+    Outcome token' input' state' x -> perform (f x) token' input' state'
 
 instance MonadFail IO where
   fail message = ioError (userError message)
+
+instance Alternative IO where
+  empty = fail "mzero"
+  (<|>) = orElse
+
+instance MonadPlus IO
+
+foreign import prim "LeftOut catching exceptions (`<|>` and `mplus` in IO); use `MaybeT IO`" orElse :: IO a -> IO a -> IO a
 
 instance Semigroup a => Semigroup (IO a) where
   (<>) = liftA2 (<>)
@@ -90,18 +111,39 @@ ioError problem = stop (failWith problem)
 -- | An action that fails. As after output, nothing that follows is evaluated early: it might fail, or never end.
 stop :: Outcome a -> IO a
 {-# INLINE stop #-}
-stop failure = action (\_ _ -> lazy failure)
+stop failure = action (\_ _ _ -> lazy failure)
 
 failWith :: IOError -> a
 {-# NOINLINE failWith #-}
 failWith problem = error (show problem)
+
+data Direction = Reading | Writing
+
+-- | The token's bit that says that each character is one byte.
+binaryBit :: Direction -> Int
+{-# INLINE binaryBit #-}
+binaryBit Reading = 0x40000000
+binaryBit Writing = 0x80000000
+
+hasBinary :: Direction -> Int -> Bool
+{-# INLINE hasBinary #-}
+hasBinary direction token = andInt token (binaryBit direction) /= 0
+
+isBinary :: Direction -> IO Bool
+{-# INLINE isBinary #-}
+isBinary direction = action (\token input state -> Outcome token input state $! hasBinary direction token)
+
+setBinary :: Direction -> Bool -> IO ()
+{-# INLINE setBinary #-}
+setBinary direction isOn = action $ \token input state ->
+  Outcome (if hasBinary direction token == isOn then token else xorInt token (binaryBit direction)) input state ()
 
 -- Output
 
 -- | As in GHC, nothing that follows is evaluated early. It might walk a long list whose head this still needs.
 output :: (Int -> Int) -> IO ()
 {-# INLINE output #-}
-output emit = action (\token input -> case emit token of !after -> lazy (Outcome after input ()))
+output emit = action (\token input state -> case emit token of !after -> lazy (Outcome after input state ()))
 
 putChar :: Char -> IO ()
 putChar c = output (emitText c)
@@ -115,11 +157,14 @@ print x = putStrLn (show x)
 
 emitText :: Char -> Int -> Int
 {-# INLINE emitText #-}
-emitText c token = if isSurrogate c then unwritable else emitChar c token
+emitText c token = if ord c < 128 then emitChar c token else emitWide c token
 
-unwritable :: a
-{-# NOINLINE unwritable #-}
-unwritable = error "invalid character: a surrogate cannot be written as UTF-8"
+emitWide :: Char -> Int -> Int
+{-# NOINLINE emitWide #-}
+emitWide c token
+  | hasBinary Writing token = let !byte = newBytes 1 in emitBytes (writeByte byte 0 (andInt (ord c) 255)) token
+  | isSurrogate c = error "invalid character: a surrogate cannot be written as UTF-8"
+  | otherwise = emitChar c token
 
 -- | Gathers ASCII characters into a word, since a call to the runtime costs more than a character does.
 emitString :: String -> Int -> Int
@@ -143,14 +188,19 @@ getArgs = pure (map (\i -> unpackArgument (argument i)) (enumFromTo 0 (argumentC
 -- it had been read.
 firstChunk :: Int -> Int
 {-# INLINE firstChunk #-}
-firstChunk token = andInt token 0xffffffff
+firstChunk token = andInt token 0x3fffffff
 
 -- | The token's upper half counts these.
 nextNumber :: IO Int
-nextNumber = action (\token input -> Outcome (token + 0x100000000) input (shiftRight token 32))
+nextNumber = action (\token input state -> Outcome (token + 0x100000000) input state (shiftRight token 32))
 
 unread :: Int -> Input -> String
 {-# NOINLINE unread #-}
+unread token input | hasBinary Reading token = atNextByte token input bytewise
+  where
+    bytewise number bytes at
+      | bytesLength bytes == 0 = []
+      | otherwise = unsafeChr (indexByte bytes at) : atNextByte token (Undecoded number bytes (at + 1)) bytewise
 unread token Untouched = decodeChunks inputChunk (firstChunk token)
 unread _ (Undecoded number bytes at) = decodeFrom inputChunk number bytes at
 unread _ Taken = taken
@@ -171,25 +221,31 @@ atNextByte token input found = case input of
   where
     start number = let !bytes = inputChunk number in found number bytes 0
 
+nextChar :: Int -> Int -> Bytes -> Int -> (Char -> Int -> Bytes -> Int -> r) -> r
+{-# INLINE nextChar #-}
+nextChar token number bytes at found
+  | indexByte bytes at < 128 || hasBinary Reading token = found (unsafeChr (indexByte bytes at)) number bytes (at + 1)
+  | otherwise = inputChar inputChunk number bytes at found
+
 getContents :: IO String
-getContents = action $ \token input -> case input of
+getContents = action $ \token input state -> case input of
   Taken -> taken
-  _ -> Outcome token Taken (unread token input)
+  _ -> Outcome token Taken state (unread token input)
 
 getChar :: IO Char
-getChar = action $ \token input -> atNextByte token input $ \number bytes at ->
+getChar = action $ \token input state -> atNextByte token input $ \number bytes at ->
   if bytesLength bytes == 0
     then error "Prelude.getChar: end of file"
-    else inputChar inputChunk number bytes at (\ !c n current end -> Outcome token (Undecoded n current end) c)
+    else nextChar token number bytes at (\ !c n current end -> Outcome token (Undecoded n current end) state c)
 
 getLine :: IO String
-getLine = action $ \token input ->
+getLine = action $ \token input state ->
   let collect line place = atNextByte token place $ \number bytes at ->
         if bytesLength bytes == 0
           then if null line then error "Prelude.getLine: end of file" else finish line (Undecoded number bytes at)
-          else inputChar inputChunk number bytes at $ \ !c n current end ->
+          else nextChar token number bytes at $ \ !c n current end ->
             if c == '\n' then finish line (Undecoded n current end) else collect (c : line) (Undecoded n current end)
-      finish line place = Outcome token place (reverse line)
+      finish line place = Outcome token place state (reverse line)
    in collect [] input
 
 interact :: (String -> String) -> IO ()
@@ -202,15 +258,15 @@ readLn :: Read a => IO a
 readLn = getLine >>= readIO
 
 isEOF :: IO Bool
-isEOF = action $ \token input -> atNextByte token input $ \number bytes at ->
-  let !ended = bytesLength bytes == 0 in Outcome token (Undecoded number bytes at) ended
+isEOF = action $ \token input state -> atNextByte token input $ \number bytes at ->
+  let !ended = bytesLength bytes == 0 in Outcome token (Undecoded number bytes at) state ended
 
 -- | The number of an attached file's first chunk. As with 'firstChunk', it is no constant.
 fileChunks :: FilePath -> IO Int
 {-# NOINLINE fileChunks #-}
-fileChunks path = action $ \token input -> case fileNumber (packPath path) of
+fileChunks path = action $ \token input state -> case fileNumber (packPath path) of
   0 -> error ("readFile: " ++ path ++ " is not attached to the job: give it with --file")
-  number -> let !first = shiftLeft number 32 + firstChunk token in Outcome token input first
+  number -> let !first = shiftLeft number 32 + firstChunk token in Outcome token input state first
 
 readFile :: FilePath -> IO String
 readFile path = fmap (decodeChunks fileChunk) (fileChunks path)

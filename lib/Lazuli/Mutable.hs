@@ -2,13 +2,14 @@
 
 -- | Mutable arrays. A store is taken out of its cell for one operation, and is never captured by a thunk or a closure.
 module Lazuli.Mutable
-  ( MArray (..), STArray, STUArray, runSTArray, runSTUArray
+  ( MArray (..), STArray, STUArray, IOArray, IOUArray, runSTArray, runSTUArray
   , newListArray, readArray, writeArray, unsafeRead, unsafeWrite
   , getElems, getAssocs, mapArray, mapIndices, freeze, thaw, readAt, writeAt
   ) where
 
 import Lazuli.Array
 import Lazuli.Base (Located)
+import Lazuli.IO (onState)
 import Lazuli.Ix
 import Lazuli.Prim
 import Lazuli.ST
@@ -23,6 +24,14 @@ instance Eq (Mutable a i e) where
 newtype STArray s i e = STArray (Mutable (STArray s) i e) deriving newtype (Eq)
 
 newtype STUArray s i e = STUArray (Mutable (STUArray s) i e) deriving newtype (Eq)
+
+newtype IOArray i e = IOArray (Mutable IOArray i e) deriving newtype (Eq)
+
+newtype IOUArray i e = IOUArray (Mutable IOUArray i e) deriving newtype (Eq)
+
+deriving via Array instance Storage e IOArray
+
+deriving via UArray instance Unboxed e => Storage e IOUArray
 
 deriving via Array instance Storage e (STArray s)
 
@@ -45,6 +54,18 @@ instance Unboxed e => InST (STUArray s) e (ST s) where
   operate (STUArray a) operation = action (\token -> operation a token)
   givingArray step = action (coerce step)
 
+instance InST IOArray e IO where
+  {-# INLINE operate #-}
+  {-# INLINE givingArray #-}
+  operate (IOArray a) operation = onState (\token -> operation a token)
+  givingArray step = onState (coerce step)
+
+instance Unboxed e => InST IOUArray e IO where
+  {-# INLINE operate #-}
+  {-# INLINE givingArray #-}
+  operate (IOUArray a) operation = onState (\token -> operation a token)
+  givingArray step = onState (coerce step)
+
 class InST a e m => MArray a e m where
   getBounds :: Ix i => a i e -> m (i, i)
   getNumElements :: Ix i => a i e -> m Int
@@ -61,6 +82,10 @@ class InST a e m => MArray a e m where
 instance MArray (STArray s) e (ST s)
 
 instance Unboxed e => MArray (STUArray s) e (ST s)
+
+instance MArray IOArray e IO
+
+instance Unboxed e => MArray IOUArray e IO
 
 -- | The function makes a store of the given size. It runs after the token is touched, and so once for each array.
 create :: (InST a e m, Ix i) => (i, i) -> (Int -> Store a e) -> m (a i e)

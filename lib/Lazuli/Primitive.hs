@@ -18,6 +18,10 @@ class Monad m => InThread s m | m -> s where
 instance InThread s (ST s) where
   stToPrim m = m
 
+instance InThread RealWorld IO where
+  {-# INLINE stToPrim #-}
+  stToPrim m = stToIO m
+
 instance InThread s m => InThread s (ContT r m) where
   stToPrim m = lift (stToPrim m)
 

@@ -5,10 +5,11 @@
 -- An action passes along a token. Every operation on state takes it and gives it under a new name, so the optimiser can
 -- neither share two operations nor reorder them. The token is the region: a byte that says whether 'runST' has ended,
 -- and in the next word a count of the references made, which gives each the same number in every evaluation.
-module Lazuli.ST (module Lazuli.ST, module Lazuli.Token) where
+module Lazuli.ST (module Lazuli.ST, module Lazuli.Token, RealWorld) where
 
 import Control.DeepSeq (NFData (..), rwhnf)
 import Lazuli.Base (actionShot)
+import Lazuli.IO (RealWorld, onState)
 import Lazuli.Monad
 import Lazuli.Prim
 import Lazuli.Token
@@ -42,6 +43,10 @@ runST :: (forall s. ST s a) -> a
 {-# INLINE runST #-}
 runST m = let !region = newBytes 16 in case perform m region of
   Step token x -> writeByte token 0 1 `seq` x
+
+stToIO :: ST RealWorld a -> IO a
+{-# INLINE stToIO #-}
+stToIO m = onState (\token -> perform m token)
 
 instance Functor (ST s) where
   {-# INLINE fmap #-}

@@ -1,4 +1,4 @@
--- | The standard handles, attached files, and files of the result. Whatever sets buffering, echo or encoding does nothing.
+-- | The standard handles, attached files, and files of the result. Whatever sets buffering or echo does nothing.
 module System.IO
   ( IO, FilePath, Handle, stdin, stdout, stderr
     -- * Output
@@ -7,23 +7,25 @@ module System.IO
   , getChar, getLine, getContents, interact, readIO, readLn, isEOF, readFile
   , hGetChar, hGetLine, hGetContents, hIsEOF
     -- * Files of the result
-  , IOMode (..), writeFile, appendFile, openFile, withFile
+  , IOMode (..), writeFile, appendFile, openFile, withFile, openBinaryFile, withBinaryFile
     -- * Settings
-  , BufferMode (..), hSetBuffering, hFlush, hClose, hSetEcho, TextEncoding, utf8, hSetEncoding
+  , BufferMode (..), hSetBuffering, hFlush, hClose, hSetEcho, TextEncoding, utf8, char8, hSetEncoding, hSetBinaryMode
   ) where
 
+import Data.IORef
 import Lazuli.Files (IOMode (..), close, open)
 import Lazuli.Handle
-import Lazuli.IO (isEOF, output)
+import Lazuli.IO (Direction (..), isEOF, output, setBinary)
 import Lazuli.Log
 
 data BufferMode = NoBuffering | LineBuffering | BlockBuffering (Maybe Int)
   deriving (Eq, Ord, Show, Read)
 
-data TextEncoding = Utf8
+data TextEncoding = Utf8 | Char8
 
 instance Show TextEncoding where
   show Utf8 = "UTF-8"
+  show Char8 = "ISO-8859-1"
 
 stdin, stdout, stderr :: Handle
 stdin = Stdin
@@ -55,20 +57,30 @@ hSetBuffering _ _ = pure ()
 
 hFlush, hClose :: Handle -> IO ()
 hFlush _ = pure ()
-hClose (Written file) = close file
+hClose (Written file _) = close file
 hClose _ = pure ()
 
-openFile :: FilePath -> IOMode -> IO Handle
-openFile path mode = fmap Written (open path mode)
+openFile, openBinaryFile :: FilePath -> IOMode -> IO Handle
+openFile path mode = Written <$> open path mode <*> newIORef False
+openBinaryFile path mode = Written <$> open path mode <*> newIORef True
 
-withFile :: FilePath -> IOMode -> (Handle -> IO r) -> IO r
+withFile, withBinaryFile :: FilePath -> IOMode -> (Handle -> IO r) -> IO r
 withFile path mode use = openFile path mode >>= \handle -> use handle <* hClose handle
+withBinaryFile path mode use = openBinaryFile path mode >>= \handle -> use handle <* hClose handle
 
 hSetEcho :: Handle -> Bool -> IO ()
 hSetEcho _ _ = pure ()
 
-utf8 :: TextEncoding
+utf8, char8 :: TextEncoding
 utf8 = Utf8
+char8 = Char8
 
 hSetEncoding :: Handle -> TextEncoding -> IO ()
-hSetEncoding _ _ = pure ()
+hSetEncoding handle Utf8 = hSetBinaryMode handle False
+hSetEncoding handle Char8 = hSetBinaryMode handle True
+
+hSetBinaryMode :: Handle -> Bool -> IO ()
+hSetBinaryMode Stdin = setBinary Reading
+hSetBinaryMode Stdout = setBinary Writing
+hSetBinaryMode Stderr = \_ -> pure ()
+hSetBinaryMode (Written _ mode) = writeIORef mode

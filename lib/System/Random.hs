@@ -1,16 +1,21 @@
 {-# LANGUAGE BangPatterns #-}
 
--- | Generators whose every number follows from a seed.
+-- | Generators whose every number follows from a seed. The global one starts as `mkStdGen` of `--seed`.
 module System.Random
   ( RandomGen (..), StdGen, mkStdGen, Random (..), Uniform, UniformRange, uniform, uniformR
+    -- * The global generator
+  , randomIO, randomRIO, getStdRandom, getStdGen, setStdGen, newStdGen, initStdGen
   ) where
 
 import Control.DeepSeq (NFData (..), rwhnf)
+import Control.Monad.IO.Class (MonadIO (..))
 import Data.Bits
 import Data.Int
 import Data.Word
 import Lazuli.Base (build)
-import Lazuli.Prim (integerLog2, ord, unsafeChr)
+import Lazuli.Prim (Box (..), index64, integerLog2, ord, unsafeChr, write64)
+import Lazuli.ST (action, done, stToIO, touch)
+import Lazuli.Seed
 import Numeric.Natural (Natural)
 
 infixl 1 `andThen`, `giving`
@@ -101,6 +106,39 @@ scramble x = fold 33 (fold 33 (fold 33 x * 0xff51afd7ed558ccd) * 0xc4ceb9fe1a85e
 fold :: Int -> Word64 -> Word64
 {-# INLINE fold #-}
 fold by x = xor x (unsafeShiftR x by)
+
+-- The global generator. It is in words 2 and 3 of main's region. A step is odd, so 0 means that none is stored yet.
+
+getStdGen :: MonadIO m => m StdGen
+{-# INLINE getStdGen #-}
+getStdGen = liftIO $ stToIO $ action $ \token -> case touch token of
+  Box region ->
+    let !count = index64 region 2
+        !step = index64 region 3
+        !g = if step == 0 then mkStdGen jobSeed else StdGen (wide count) (wide step)
+     in done region g
+
+setStdGen :: MonadIO m => StdGen -> m ()
+{-# INLINE setStdGen #-}
+setStdGen g = liftIO $ stToIO $ action $ \token -> case g of
+  StdGen count step -> case touch token of
+    Box region -> let !written = write64 (write64 region 2 (fromIntegral count)) 3 (fromIntegral step) in done written ()
+
+getStdRandom :: MonadIO m => (StdGen -> (a, StdGen)) -> m a
+{-# INLINE getStdRandom #-}
+getStdRandom draw = liftIO (getStdGen >>= \g -> case draw g of (!x, later) -> setStdGen later >> pure x)
+
+newStdGen, initStdGen :: MonadIO m => m StdGen
+newStdGen = getStdRandom (\g -> case split g of (kept, given) -> (given, kept))
+initStdGen = newStdGen
+
+randomIO :: (Random a, MonadIO m) => m a
+{-# INLINE randomIO #-}
+randomIO = getStdRandom random
+
+randomRIO :: (Random a, MonadIO m) => (a, a) -> m a
+{-# INLINE randomRIO #-}
+randomRIO range = getStdRandom (randomR range)
 
 -- Numbers from 0 up to a given one
 

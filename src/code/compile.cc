@@ -25,7 +25,7 @@ namespace {
 
 using Status = CompileResult::Status;
 
-constexpr uint64_t kProtocolVersion = 4;
+constexpr uint64_t kProtocolVersion = 5;
 constexpr int kCheckIntervalMilliseconds = 20;
 // After a longer one between checks, this process was paused.
 constexpr Duration kLongestGap = 1s;
@@ -178,6 +178,7 @@ std::string CompileRequest::serialise() const {
     out.sized(name);
     out.sized(module);
   }
+  out.word(static_cast<uint64_t>(seed));
   return out.take();
 }
 
@@ -197,6 +198,7 @@ CompileRequest CompileRequest::parse(std::string_view bytes) {
     const std::string name(in.sized());
     request.kernels[name] = in.sized();
   }
+  request.seed = static_cast<int64_t>(in.word());
   return request;
 }
 

@@ -28,6 +28,7 @@ struct CompileRequest {
   // Empty for none. Compilers may share one. Its contents are trusted, so only a trusted request uses it.
   std::filesystem::path cache_folder;
   std::map<std::string, std::string> kernels;  // WebAssembly modules, by name.
+  int64_t seed = 0;                            // Of the global generator.
 
   [[nodiscard]] std::string serialise() const;
   static CompileRequest parse(std::string_view bytes);

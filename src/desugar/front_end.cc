@@ -26,8 +26,10 @@ syntax::ModuleSet module_set(const Request& request) {
   const auto find_library_module = [&request](const std::string& name) -> std::optional<SourceFile> {
     const auto found = request.library.find(name);
     if (found == request.library.end()) return std::nullopt;
-    return SourceFile(fmt::format("lib/{}.hs", absl::StrReplaceAll(name, {{".", "/"}})), found->second,
-                      SourceFile::Origin::Library);
+    std::string seeded(name == "Lazuli.Seed" ? found->second : "");
+    absl::StrReplaceAll({{"= 0", fmt::format("= {}", request.seed)}}, &seeded);
+    return SourceFile(fmt::format("lib/{}.hs", absl::StrReplaceAll(name, {{".", "/"}})),
+                      seeded.empty() ? found->second : seeded, SourceFile::Origin::Library);
   };
   return {find_user_module, find_library_module};
 }

@@ -27,6 +27,7 @@ struct Request {
   std::function<std::optional<Source>(const std::string& module)> find_module;
   // The library: each module's name ("Data.List") and text.
   std::map<std::string, std::string_view, std::less<>> library;
+  int64_t seed = 0;  // Of the global generator.
 };
 
 // Checks the program, and translates what `main` can reach.

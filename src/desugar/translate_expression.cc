@@ -4,6 +4,7 @@
 #include "desugar/match.h"
 #include "desugar/number.h"
 #include "desugar/translator.h"
+#include "syntax/unsupported.h"
 
 namespace lazuli::desugar {
 
@@ -46,6 +47,7 @@ Expr* Translator::expression(const syntax::Expr& expr) {
 Expr* Translator::monomorphic(const syntax::Expr& expr) {
   switch (expr.kind) {
     case Kind::Var:
+      if (expr.entity->is_left_out()) syntax::refuse_left_out(*expr.entity, in_program(expr.position));
       return on_the_word_of(dictionaries_.evaluate(checker_.conversions(expr), substitution_),
                             use(*expr.entity, dictionaries_for(expr)));
     case Kind::Con:
@@ -165,6 +167,14 @@ Expr* Translator::number(const syntax::Expr& expr) {
   return program_.app(
       convert, {representation_.construct(*modules_.builtin_value(":%"),
                                           {integer(quotient.numerator), integer(quotient.denominator)})});
+}
+
+// For a place in the library: the program's definition that first led there.
+syntax::Position Translator::in_program(syntax::Position position) const {
+  for (const Origin* origin = current_origin_; origin != nullptr && position.file->is_library();
+       origin = origin->parent)
+    position = origin->binding->position;
+  return position;
 }
 
 Expr* Translator::integer(std::string_view text) {

@@ -100,6 +100,7 @@ class Translator {
   core::Var* instance_function(const types::Instance& instance);
   DictionaryList dictionaries_for(const syntax::Expr& use);
 
+  [[nodiscard]] syntax::Position in_program(syntax::Position position) const;
   void count_term(syntax::Position position);
   core::Expr* monomorphic(const syntax::Expr& expr);
   core::Expr* application(const syntax::Expr& expr);

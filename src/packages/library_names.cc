@@ -12,6 +12,9 @@ namespace {
 // With the starts of their modules' names. The first that fits counts, and all others are of `base`.
 constexpr auto kHomes = std::to_array<std::pair<std::string_view, const char*>>({
     {"", "Control.Kernel Control.Parallel.Memo Control.Parallel.Search Control.Parallel.Table"},
+    {"abstract-par", "Control.Monad.Par.Class"},
+    {"monad-par-extras", "Control.Monad.Par.Combinator"},
+    {"monad-par", "Control.Monad.Par"},
     {"array", "Data.Array"},
     {"binary", "Data.Binary"},
     {"bytestring", "Data.ByteString"},

@@ -143,6 +143,7 @@ struct Binding {
 
   std::vector<Entity*> variables;      // What it defines.
   std::vector<Entity*> uses;           // The variables that it mentions from its own Declarations.
+  const Expr* left_out = nullptr;      // At the top level: its first use of a left-out name.
   bool has_pattern_signature = false;  // Anywhere in it. Only a top-level binding or a method says so.
 
   [[nodiscard]] bool is_function() const { return !clauses[0].patterns.empty(); }

@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMaxDepth = 100;
 constexpr std::string_view kNoBreakSpace = "\xc2\xa0";
 
+bool is_in_name(char c) { return absl::ascii_isalnum(c) || c == '-' || c == '_'; }
+
 class Layout {
  public:
   // Cabal 3.4 counts a no-break space twice, except when it asks whether a field goes on.
@@ -81,7 +83,7 @@ class Layout {
       if (depth > kMaxDepth) fail(position(next.offset), "the sections are nested too deeply");
       at_ = next.offset;
       CabalItem& item = found.emplace_back(CabalItem{position(at_)});
-      for (; at_ < text_.size() && (absl::ascii_isalnum(text_[at_]) || has(at_, "-") || has(at_, "_")); ++at_)
+      for (; at_ < text_.size() && is_in_name(text_[at_]); ++at_)
         item.name += absl::ascii_tolower(text_[at_]);
       if (item.name.empty()) fail(item.position, "expected the name of a field or a section");
       // What does not begin its line has no further lines, except in braces.
@@ -107,7 +109,11 @@ class Layout {
 
   void read_section(CabalItem& section, size_t least_indent, size_t depth) {
     const std::string_view line = text_.substr(at_, first_of("\n{}:", at_) - at_);
-    section.text = take_until(at_ + line.substr(0, line.find("--")).size());
+    size_t comment = line.find("--");
+    // A name may have dashes in it.
+    while (comment != std::string_view::npos && comment > 0 && is_in_name(line[comment - 1]))
+      comment = line.find("--", comment + 1);
+    section.text = take_until(at_ + line.substr(0, comment).size());
     const bool has_braces = accept("{");
     section.inside = items(has_braces ? 0 : least_indent, depth);
     if (has_braces) close(section);

@@ -77,7 +77,20 @@ class Definer {
     for (const auto& signature : decl.methods.signatures) {
       member(*type, Kind::Method, signature.name, signature.position)->signature = signature.value;
     }
+    for (const TypeDecl* family : decl.families) type->bundled.push_back(family->entity);
     fixities(decl.methods);
+  }
+
+  void roles(const RoleAnnotation& annotation) {
+    const auto found = by_name_.find(std::pair(Namespace::Type, annotation.type));
+    if (found == by_name_.end())
+      fail(annotation.position, "this module does not declare the type `{}`", annotation.type);
+    TypeDecl& decl = *found->second->declaration;
+    if (decl.kind == Kind::Synonym || decl.kind == Kind::Family)
+      fail(annotation.position, "`{}` is a synonym or a family, which has no roles", decl.name);
+    if (decl.annotation || decl.parameters.size() != annotation.roles.size())
+      fail(annotation.position, "`{}` takes one role for each parameter", decl.name);
+    decl.annotation = annotation;
   }
 
   void synonym(const PatternSynonym& decl) {
@@ -205,6 +218,7 @@ void define_top_level(Module& module, Arena& arena) {
   Definer definer(&module, arena);
   definer.bindings(module.values);
   for (TypeDecl* decl : module.types) definer.type(*decl);
+  for (const RoleAnnotation& annotation : module.annotations) definer.roles(annotation);
   for (const PatternSynonym& decl : module.pattern_synonyms) definer.synonym(decl);
   for (const PrimitiveDecl& decl : module.primitives) definer.primitive(decl);
   attach_properties(definer, module.values);

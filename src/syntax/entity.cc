@@ -22,6 +22,11 @@ bool is_misspelling(std::string_view a, std::string_view b) {
 
 bool Entity::is_hidden_field() const { return kind == Kind::Field && binding->clauses.empty(); }
 
+bool Entity::is_left_out() const {
+  if (primitive) return primitive.text().starts_with(kLeftOutPrimitive);
+  return kind == Kind::Method && parent->name.text() == "Data" && module->file->is_library();
+}
+
 std::string qualified_name(const Entity& entity) {
   return to_text(QualifiedName{entity.module->name, entity.name});
 }

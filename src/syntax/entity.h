@@ -22,7 +22,7 @@ struct TypeDecl;
 enum class Namespace : uint8_t { Value, Type };
 
 struct Entity {
-  enum class Kind : uint8_t { Variable, Field, Method, Constructor, Data, Newtype, Synonym, Class };
+  enum class Kind : uint8_t { Variable, Field, Method, Constructor, Data, Newtype, Synonym, Family, Class };
   Kind kind = Kind::Variable;
   Inlining inlining = Inlining::Auto;
   bool is_instance_method = false;
@@ -46,8 +46,9 @@ struct Entity {
   // The type of one follows from the other's: from the synonym's signature, or else from the matcher's
   // pattern.
   Entity* matcher = nullptr;
-  Entity* builder = nullptr;      // Of a matcher.
-  std::vector<Entity*> synonyms;  // Of a type: those that an export list has bundled with it.
+  Entity* builder = nullptr;  // Of a matcher.
+  // Of a type: the pattern synonyms that an export list has bundled with it. Of a class: its families.
+  std::vector<Entity*> bundled;
 
   [[nodiscard]] Namespace space() const { return kind >= Kind::Data ? Namespace::Type : Namespace::Value; }
   [[nodiscard]] bool has_declared_type() const {
@@ -55,6 +56,8 @@ struct Entity {
            (builder != nullptr && builder->signature != nullptr);
   }
   [[nodiscard]] bool has_type_of_pattern() const { return matcher != nullptr && signature == nullptr; }
+  // The library has only its name and type: see Note [Left-out names].
+  [[nodiscard]] bool is_left_out() const;
   [[nodiscard]] bool is_hidden_field() const;  // Its type is existential, so it has no selector.
 };
 

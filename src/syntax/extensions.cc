@@ -43,7 +43,8 @@ constexpr auto kNames = std::to_array<std::string_view>({"BangPatterns",
                                                          "TypeOperators",
                                                          "PolyKinds",
                                                          "MagicHash",
-                                                         "UnboxedTuples"});
+                                                         "UnboxedTuples",
+                                                         "TypeFamilies"});
 
 constexpr auto kImplied = std::to_array<std::pair<std::string_view, Extension>>({
     {"ScopedTypeVariables", Extension::ExplicitForAll},
@@ -57,6 +58,8 @@ constexpr auto kImplied = std::to_array<std::pair<std::string_view, Extension>>(
     {"GADTs", Extension::ExplicitForAll},
     {"GADTSyntax", Extension::GADTs},
     {"TypeFamilies", Extension::MonoLocalBinds},
+    {"TypeFamilyDependencies", Extension::MonoLocalBinds},
+    {"TypeFamilyDependencies", Extension::TypeFamilies},
 });
 
 // The first list asks for what is always so. The second is for features that are refused where they are used.
@@ -66,6 +69,8 @@ constexpr auto kWithoutEffect = std::to_array<std::string_view>({"Haskell2010",
                                                                  "Haskell98",
                                                                  "Safe",
                                                                  "Trustworthy",
+                                                                 "Unsafe",
+                                                                 "RoleAnnotations",
                                                                  "PatternGuards",
                                                                  "EmptyDataDecls",
                                                                  "DoAndIfThenElse",
@@ -88,10 +93,10 @@ constexpr auto kWithoutEffect = std::to_array<std::string_view>({"Haskell2010",
                                                                  "DeriveGeneric",
                                                                  "NondecreasingIndentation"});
 constexpr auto kRefusedAtUse = std::to_array<std::string_view>(
-    {"TypeFamilies", "DeriveDataTypeable", "DefaultSignatures", "PartialTypeSignatures",
+    {"TypeFamilyDependencies", "DeriveDataTypeable", "DefaultSignatures", "PartialTypeSignatures",
      "DuplicateRecordFields", "DisambiguateRecordFields", "EmptyDataDeriving", "ExplicitNamespaces",
-     "NoStarIsType", "DeriveLift", "QuantifiedConstraints", "LiberalTypeSynonyms", "StandaloneKindSignatures",
-     "RoleAnnotations"});
+     "NoStarIsType", "DeriveLift", "QuantifiedConstraints", "LiberalTypeSynonyms",
+     "StandaloneKindSignatures"});
 
 }  // namespace
 

@@ -45,6 +45,7 @@ enum class Extension : uint8_t {
   PolyKinds,
   MagicHash,
   UnboxedTuples,
+  TypeFamilies,
 };
 
 class Extensions {

@@ -22,6 +22,13 @@ void check_size(const fs::path& file, size_t bytes) {
                           kMaxProgramBytes >> 20);
 }
 
+ModuleFile read_as(const std::string& name, const fs::path& file, const Lookup& lookup) {
+  ModuleFile found = read_module(file, lookup);
+  if (found.summary.name == name) return found;
+  throw Error("{}:1:1: error: this file is imported as `{}`, but it holds the module `{}`", found.file_name,
+              name, found.summary.name);
+}
+
 }  // namespace
 
 std::optional<fs::path> find_module(const std::vector<fs::path>& folders, std::string module,
@@ -86,7 +93,7 @@ std::vector<ModuleFile> read_program(const fs::path& main_file, const Lookup& lo
 }
 
 std::vector<ModuleFile> read_imports(const fs::path& main_file, std::vector<std::string> names,
-                                     const Lookup& lookup) {
+                                     const Lookup& lookup, std::map<std::string, std::string>* unread) {
   Lookup whole = lookup;
   whole.folders.insert(whole.folders.begin(), main_file.parent_path());
   std::vector<ModuleFile> modules;
@@ -97,12 +104,17 @@ std::vector<ModuleFile> read_imports(const fs::path& main_file, std::vector<std:
     const std::optional<fs::path> file =
         seen.insert(name).second ? find_module(whole.folders, name) : std::nullopt;
     if (!file) continue;
-    const ModuleFile& found = modules.emplace_back(read_module(*file, whole));
-    check_size(main_file, total_bytes += found.text.size());
-    if (found.summary.name != name) {
-      throw Error("{}:1:1: error: this file is imported as `{}`, but it holds the module `{}`",
-                  found.file_name, name, found.summary.name);
+    try {
+      modules.push_back(read_as(name, *file, whole));
+    } catch (const ProgramTooLarge&) {
+      throw;
+    } catch (const Error& error) {
+      if (unread == nullptr) throw;
+      unread->emplace(name, error.what());
+      continue;
     }
+    const ModuleFile& found = modules.back();
+    check_size(main_file, total_bytes += found.text.size());
     names.insert(names.end(), found.summary.imports.begin(), found.summary.imports.end());
   }
   return modules;

@@ -59,8 +59,9 @@ ModuleFile read_module(const std::filesystem::path& file, const Lookup& lookup =
 // imports are left for the library and for pushed modules.
 std::vector<ModuleFile> read_program(const std::filesystem::path& main_file, const Lookup& lookup = {});
 // Likewise the modules that have those names, and what they need, for a program whose main module is in that
-// file.
+// file. With `unread`, a module's own Error goes there, under its name, and is not thrown.
 std::vector<ModuleFile> read_imports(const std::filesystem::path& main_file, std::vector<std::string> names,
-                                     const Lookup& lookup);
+                                     const Lookup& lookup,
+                                     std::map<std::string, std::string>* unread = nullptr);
 
 }  // namespace lazuli::syntax

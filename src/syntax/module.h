@@ -77,19 +77,37 @@ struct Dependency {
   std::vector<size_t> to;
 };
 
-// A declaration of a data type, a newtype, a synonym or a class.
+// Of a type family. In `left`, each `_` is a variable of its own.
+struct Equation {
+  const TypeExpr* left = nullptr;
+  const TypeExpr* right = nullptr;
+};
+
+// `type role`.
+struct RoleAnnotation {
+  Position position;
+  Name type;
+  std::string roles;  // The first letter of each, or `_`.
+};
+
+// A declaration of a data type, a newtype, a synonym, a family or a class.
 struct TypeDecl {
   Entity::Kind kind = Entity::Kind::Data;
   Position position;
   Name name;
   std::vector<Name> parameters;
   std::vector<const TypeExpr*> written_kinds;  // Of each parameter, or null.
+  const TypeExpr* written_result_kind = nullptr;
+  std::optional<RoleAnnotation> annotation;
   std::vector<ConstructorDecl> constructors;
   std::vector<DerivedClass> derived;
   const TypeExpr* expansion = nullptr;  // Of a synonym.
   std::vector<const TypeExpr*> superclasses;
   std::vector<Dependency> dependencies;
-  Declarations methods;  // Their signatures and defaults.
+  Declarations methods;             // Their signatures and defaults.
+  std::vector<TypeDecl*> families;  // Of a class. They are among the module's types too, before it.
+  std::vector<Equation> equations;  // Of a closed family. For a class, the defaults of its families.
+  bool is_closed = false;
   Entity* entity = nullptr;
 
   [[nodiscard]] const std::vector<Name>& parameters_in(const ConstructorDecl& constructor) const {
@@ -102,6 +120,7 @@ struct InstanceDecl {
   bool is_incoherent = false;
   std::optional<Derivation> derivation;  // Of `deriving instance`.
   Declarations methods;
+  std::vector<Equation> equations;
 };
 
 // The parser has made a binding of each name.
@@ -135,6 +154,8 @@ struct Module {
   std::vector<Import> imports;
   std::vector<TypeDecl*> types;
   std::vector<InstanceDecl*> instances;
+  std::vector<Equation> equations;  // `type instance`.
+  std::vector<RoleAnnotation> annotations;
   std::vector<PatternSynonym> pattern_synonyms;
   std::vector<PrimitiveDecl> primitives;
   std::vector<Specialisation> specialisations;

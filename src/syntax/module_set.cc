@@ -7,6 +7,7 @@
 #include "syntax/fixity.h"
 #include "syntax/gadts.h"
 #include "syntax/limits.h"
+#include "syntax/packages.h"
 #include "syntax/parser.h"
 #include "syntax/unsupported.h"
 #include "syntax/visibility.h"
@@ -107,6 +108,8 @@ const Module* ModuleSet::find(const Import& import, bool from_library) {
   if (from_library) return load_library(name);
   if (user_modules_.emplace(import.module_name, nullptr).second) {
     if (std::optional<SourceFile> file = find_user_module_(name)) {
+      if (const std::optional<std::string_view> reason = reason_for_skipping(file->text()))
+        fail(import.position, "the module `{}` was skipped when its package was pushed: {}", name, *reason);
       Module* module = user_modules_[import.module_name] = parse(std::move(*file));
       if (module->name != import.module_name) {
         fail(module->position, "this file is imported as `{}`, but it holds the module `{}`", name,

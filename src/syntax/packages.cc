@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
@@ -15,6 +16,7 @@ namespace {
 // Those of Debian 12.
 constexpr auto kPackages =
     std::to_array<std::pair<std::string_view, std::string_view>>({{"base", "4.15.1.0"},
+                                                                  {"abstract-par", "0.3.3"},
                                                                   {"array", "0.5.4.0"},
                                                                   {"binary", "0.8.8.0"},
                                                                   {"bytestring", "0.10.12.1"},
@@ -22,6 +24,8 @@ constexpr auto kPackages =
                                                                   {"deepseq", "1.4.5.0"},
                                                                   {"ghc-prim", "0.7.0"},
                                                                   {"hashable", "1.3.5.0"},
+                                                                  {"monad-par", "0.3.5"},
+                                                                  {"monad-par-extras", "0.3.3"},
                                                                   {"mtl", "2.2.2"},
                                                                   {"parallel", "3.2.2.0"},
                                                                   {"random", "1.2.1.1"},
@@ -29,6 +33,8 @@ constexpr auto kPackages =
                                                                   {"transformers", "0.5.6.2"},
                                                                   {"unordered-containers", "0.2.17.0"},
                                                                   {"vector", "0.12.3.1"}});
+
+constexpr std::string_view kSkipped = "-- Skipped by push --skip-unsupported: ";
 
 std::vector<std::string> between_dots(std::string_view text) {
   return absl::StrSplit(std::string(text), '.');
@@ -64,6 +70,15 @@ std::string_view library_version(std::string_view package) {
     if (name == package) return version;
   }
   return {};
+}
+
+std::string skipped_text(std::string_view module, std::string_view reason) {
+  return fmt::format("{}{}\nmodule {} () where\n", kSkipped, reason, module);
+}
+
+std::optional<std::string_view> reason_for_skipping(std::string_view text) {
+  if (!text.starts_with(kSkipped)) return std::nullopt;
+  return text.substr(kSkipped.size(), text.find('\n') - kSkipped.size());
 }
 
 bool is_package_name(std::string_view text) {

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -25,6 +26,11 @@ std::string_view library_version(std::string_view package);  // Empty for any ot
 
 bool is_package_name(std::string_view text);
 bool is_module_name(std::string_view text);
+
+// `push --skip-unsupported` publishes this text in place of a module that does not compile. So an import of
+// it finds its package as usual, and the compiler gives the reason, which is one line.
+std::string skipped_text(std::string_view module, std::string_view reason);
+std::optional<std::string_view> reason_for_skipping(std::string_view text);
 
 // A module's name as its own text spells it.
 inline std::string_view without_package(std::string_view module) {

@@ -33,7 +33,7 @@ void Parser::declaration(Declarations& out) {
   } else if (first.is("{-# INLINE") || first.is("{-# NOINLINE")) {
     inline_pragma(out);
   } else if (first.is("type") || first.is("data")) {
-    fail(in_.position(), "a type can be declared only at the top level, and type families are unsupported");
+    fail(in_.position(), "a type can be declared only at the top level");
   } else if (first.is("default")) {
     unsupported(in_.position(), "default signatures");
   } else if (Expr* left = operator_chain();

@@ -78,7 +78,10 @@ ListItem Parser::list_item() {
   if (item.kind != ListItem::Kind::Type || !in_.accept("(")) return item;
   item.has_all_members = in_.accept("..");
   if (item.has_all_members ? in_.accept(",") : !in_.peek().is(")")) {
-    comma_separated([&] { item.members.push_back({in_.position(), variable_or_constructor()}); });
+    comma_separated([&] {
+      in_.accept("type");
+      item.members.push_back({in_.position(), variable_or_constructor()});
+    });
   }
   in_.expect(")");
   return item;
@@ -110,9 +113,9 @@ void Parser::top_declaration(Module& module) {
   } else if (in_.accept("newtype")) {
     module.types.push_back(data_declaration(Entity::Kind::Newtype));
   } else if (in_.accept("type")) {
-    module.types.push_back(synonym_declaration());
+    type_declaration(module);
   } else if (in_.accept("class")) {
-    module.types.push_back(class_declaration());
+    class_declaration(module);
   } else if (in_.peek().is("instance")) {
     module.instances.push_back(instance_declaration());
   } else if (in_.accept("deriving")) {
@@ -136,7 +139,7 @@ void Parser::top_declaration(Module& module) {
 
 TypeDecl* Parser::type_head(Entity::Kind kind, const TypeExpr* head) {
   const TypeExpr* name = &head->head();
-  if (name->name.name.text() == "family") unsupported(head->position, "type families");
+  if (name->name.name.text() == "family") unsupported(head->position, "data families");
   if (name->kind != TypeExpr::Kind::Con || name->is_promoted || name->name.name.text() == "->" ||
       name->name.name.text().find_first_of("([") == 0) {
     fail(head->position, "the name of a type or class must start with a capital letter");
@@ -152,7 +155,7 @@ TypeDecl* Parser::type_head(Entity::Kind kind, const TypeExpr* head) {
     decl->parameters.push_back(parameter->name.name);
     decl->written_kinds.push_back(parameter->written_kind);
   }
-  const TypeExpr* result = in_.accept("::") ? written_kind() : nullptr;
+  const TypeExpr* result = decl->written_result_kind = in_.accept("::") ? written_kind() : nullptr;
   if (result == nullptr || kind > Entity::Kind::Newtype || in_.peek().is("=")) return decl;
   // `data Nil :: Type -> Type` has a parameter without a name.
   for (; result->kind == TypeExpr::Kind::App; result = result->items[2]) {
@@ -163,7 +166,7 @@ TypeDecl* Parser::type_head(Entity::Kind kind, const TypeExpr* head) {
 }
 
 TypeDecl* Parser::data_declaration(Entity::Kind kind) {
-  if (in_.peek().is("instance")) unsupported(in_.position(), "type families");
+  if (in_.peek().is("instance")) unsupported(in_.position(), "data families");
   const TypeExpr* head = operator_type();
   if (in_.peek().is("=>")) unsupported(head->position, "contexts on data types");
   TypeDecl* decl = type_head(kind, head);
@@ -296,24 +299,41 @@ void Parser::deriving_clause(std::vector<DerivedClass>& out) {
   for (size_t i = first; i < out.size(); ++i) out[i].derivation = how;
 }
 
-TypeDecl* Parser::synonym_declaration() {
-  if (in_.peek().is_word("role")) unsupported(in_.position(), "role annotations");
-  if (in_.peek().is("instance")) unsupported(in_.position(), "type families");
+// What follows `type`.
+void Parser::type_declaration(Module& module) {
+  if (in_.accept_word("role")) return module.annotations.push_back(role_annotation());
+  if (in_.accept_word("family")) return module.types.push_back(top_family_declaration());
+  if (in_.accept("instance")) return module.equations.push_back(equation());
   if (in_.peek_without_layout(1).is("::"))
     unsupported(in_.position(), "standalone kind signatures; write the kind in the declaration");
-  TypeDecl* decl = type_head(Entity::Kind::Synonym, operator_type());
+  TypeDecl* decl = module.types.emplace_back(type_head(Entity::Kind::Synonym, operator_type()));
   in_.expect("=");
   decl->expansion = type();
-  return decl;
 }
 
-TypeDecl* Parser::class_declaration() {
+RoleAnnotation Parser::role_annotation() {
+  RoleAnnotation annotation{in_.position(), binder(Kind::ConId, Kind::ConSym, "a type")};
+  while (in_.peek().is("_") || in_.peek().kind == Kind::VarId) {
+    if (in_.accept("_")) {
+      annotation.roles += '_';
+      continue;
+    }
+    if (!in_.peek().is_word("phantom") && !in_.peek().is_word("representational") &&
+        !in_.peek().is_word("nominal"))
+      in_.fail_expecting("a role");
+    annotation.roles += in_.take().name.text()[0];
+  }
+  return annotation;
+}
+
+void Parser::class_declaration(Module& module) {
   const QualifiedType* head = qualified_type();
   TypeDecl* decl = type_head(Entity::Kind::Class, head->type);
   decl->superclasses = head->context;
   if (in_.accept("|")) comma_separated([&] { decl->dependencies.push_back(dependency(*decl)); });
-  if (in_.accept("where")) declarations(decl->methods);
-  return decl;
+  if (in_.accept("where")) block(TokenStream::Block::Items, [&] { class_item(*decl); });
+  module.types.insert(module.types.end(), decl->families.begin(), decl->families.end());
+  module.types.push_back(decl);
 }
 
 Dependency Parser::dependency(const TypeDecl& type_class) {
@@ -342,7 +362,7 @@ InstanceDecl* Parser::instance_head() {
 
 InstanceDecl* Parser::instance_declaration() {
   InstanceDecl* decl = instance_head();
-  if (in_.accept("where")) declarations(decl->methods);
+  if (in_.accept("where")) block(TokenStream::Block::Items, [&] { instance_item(*decl); });
   return decl;
 }
 

@@ -4,8 +4,8 @@
 //   a pattern, and the left side of a binding, as an expression;
 //   a context, and the head of a declaration, as a type;
 //   a chain of operators as a flat list, since fixities are not known yet.
-// The methods are defined in parse_module.cc, parse_synonym.cc, parse_type.cc, parse_binding.cc and
-// parse_expression.cc.
+// The methods are defined in parse_module.cc, parse_synonym.cc, parse_family.cc, parse_type.cc,
+// parse_binding.cc and parse_expression.cc.
 #pragma once
 
 #include <functional>
@@ -59,9 +59,10 @@ class Parser {
   void top_declaration(Module& module);
   TypeDecl* type_head(Entity::Kind kind, const TypeExpr* head);
   TypeDecl* data_declaration(Entity::Kind kind);
-  TypeDecl* synonym_declaration();
+  void type_declaration(Module& module);
+  RoleAnnotation role_annotation();
   InstanceDecl* instance_head();
-  TypeDecl* class_declaration();
+  void class_declaration(Module& module);
   Dependency dependency(const TypeDecl& type_class);
   InstanceDecl* instance_declaration();
   InstanceDecl* standalone_deriving();
@@ -77,6 +78,14 @@ class Parser {
   bool field_is_strict();
   Derivation derivation();
   void deriving_clause(std::vector<DerivedClass>& out);
+
+  // Type families.
+  TypeDecl* family_declaration(const TypeExpr* head);
+  TypeDecl* top_family_declaration();
+  Equation equation();
+  void class_item(TypeDecl& type_class);
+  void instance_item(InstanceDecl& instance);
+  void refuse_data_family();
 
   // Pattern synonyms.
   [[nodiscard]] bool at_pattern_keyword() const;

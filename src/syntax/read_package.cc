@@ -1,10 +1,14 @@
 #include "syntax/read_package.h"
 
+#include <absl/strings/str_replace.h>
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "syntax/characters.h"
 #include "syntax/imports.h"
 #include "syntax/module_text.h"
+#include "syntax/packages.h"
 
 namespace lazuli::syntax {
 namespace {
@@ -47,12 +51,28 @@ class Walk {
   std::vector<std::string> names_;
 };
 
-std::vector<ModuleFile> read_all(const fs::path& folder, std::vector<std::string> names,
-                                 const Lookup& lookup) {
+Package read_all(const fs::path& folder, std::vector<std::string> names, const Lookup& lookup) {
   if (names.empty()) throw Error("{} has no modules: A.B must be in A/B.hs", folder.string());
   std::ranges::sort(names);
   names.emplace_back("Prelude");
-  return read_imports(lookup.folders[0] / "", names, lookup);
+  Package package;
+  package.modules = read_imports(lookup.folders[0] / "", names, lookup, &package.unread);
+  return package;
+}
+
+// Of the module that Cabal would make, only `version` means anything here.
+void add_paths_module(std::vector<ModuleFile>& modules, const CabalLibrary& library) {
+  const std::string name = "Paths_" + absl::StrReplaceAll(library.package, {{"-", "_"}});
+  const auto imports_it = [&](const ModuleFile& module) {
+    return std::ranges::count(module.summary.imports, name) > 0;
+  };
+  if (std::ranges::none_of(modules, imports_it) || find_module(library.lookup.folders, name)) return;
+  ModuleFile& made = modules.emplace_back(ModuleFile{
+      name + ".hs",
+      fmt::format(
+          "module {} (version) where\nimport Data.Version\nversion :: Version\nversion = makeVersion [{}]\n",
+          name, fmt::join(parse_version(library.version), ", "))});
+  made.summary = summarise_module(made.file_name, made.text);
 }
 
 // See Note [Hidden modules]. One that is imported, but that the Cabal file does not list, is hidden too.
@@ -184,7 +204,7 @@ Package read_package(const fs::path& folder, const std::vector<std::string>& ext
     if (exists(folder / "package.yaml"))
       throw Error("{} has a package.yaml: run hpack to make its Cabal file", folder.string());
     const Lookup lookup{.folders = {folder}, .extensions = extensions};
-    Package plain{.modules = read_all(folder, Walk(lookup).names(), lookup)};
+    Package plain = read_all(folder, Walk(lookup).names(), lookup);
     if (is_inside_a_package(absolute(folder).lexically_normal()) || is_inside_a_package(canonical(folder))) {
       for (const ModuleFile& module : plain.modules) refuse_loss_of_options(module, extensions);
     }
@@ -193,9 +213,11 @@ Package read_package(const fs::path& folder, const std::vector<std::string>& ext
   CabalLibrary library = library_of(cabal_files, extensions);
   std::vector<std::string> names = library.exposed;
   std::ranges::copy(library.hidden, std::back_inserter(names));
-  std::vector<ModuleFile> modules = read_all(folder, std::move(names), library.lookup);
-  hide_unexposed(modules, library);
-  return {.modules = std::move(modules), .library = std::move(library)};
+  Package package = read_all(folder, std::move(names), library.lookup);
+  add_paths_module(package.modules, library);
+  hide_unexposed(package.modules, library);
+  package.library = std::move(library);
+  return package;
 }
 
 Package read_alone(const fs::path& file, const std::vector<std::string>& extensions) {

@@ -11,8 +11,9 @@ namespace lazuli::syntax {
 
 struct Package {
   std::vector<ModuleFile> modules;
-  CabalLibrary library;               // Empty if they are of none.
-  std::vector<std::string> left_out;  // Its other modules, under their pushed names.
+  CabalLibrary library;                       // Empty if they are of none.
+  std::vector<std::string> left_out;          // Its other modules, under their pushed names.
+  std::map<std::string, std::string> unread;  // Those of a folder that could not be read, with their errors.
 };
 
 // The library of the folder's Cabal file, or else every module under the folder but Main.

@@ -127,6 +127,7 @@ class Resolver {
     if (name.entity != nullptr) return;
     name.entity = scope_.resolve(Namespace::Value, name.name, name.position,
                                  is_missing ? modules_.exporter_of(name.name.name) : "");
+    if (top_ != nullptr && top_->left_out == nullptr && name.entity->is_left_out()) top_->left_out = &name;
     note_use(name.entity);
     if (name.entity->matcher != nullptr) note_use(name.entity->matcher);
   }

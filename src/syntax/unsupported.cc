@@ -1,8 +1,11 @@
 #include "syntax/unsupported.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 
 #include <array>
+
+#include "syntax/module.h"
 
 namespace lazuli::syntax {
 
@@ -16,10 +19,9 @@ struct Feature {
 };
 
 constexpr auto kFeatures = std::to_array<Feature>({
-    {"unsafePerformIO and other unsafe operations", " System.IO.Unsafe Unsafe.Coerce ",
-     " unsafePerformIO unsafeInterleaveIO unsafeCoerce ", "use `runST`, `coerce` or `Debug.Trace`"},
-    {"mutable state outside runST", " Data.IORef Data.Array.IO Data.Array.Storable ",
-     " IORef newIORef IOArray IOUArray IOVector stToIO RealWorld ", "use `ST`, or `StateT` over `IO`"},
+    {"unsafePerformIO and other unsafe operations", " Unsafe.Coerce ",
+     " unsafePerformIO unsafeDupablePerformIO unsafeInterleaveIO unsafeCoerce ",
+     "use `runST`, `coerce` or `Debug.Trace`"},
     {"lazy ST", " Control.Monad.ST.Lazy Data.STRef.Lazy Control.Monad.ST.Unsafe ",
      " unsafeInterleaveST fixST ", "use `Control.Monad.ST`, or the lazy `State`"},
     {"catching exceptions", " System.IO.Error ",
@@ -28,9 +30,6 @@ constexpr auto kFeatures = std::to_array<Feature>({
      "use `Control.Parallel.Strategies`"},
     {"clocks", " Data.Time System.CPUTime System.Timeout GHC.Clock ", " getCPUTime getCurrentTime ",
      "count steps instead"},
-    {"the global random generator", "",
-     " randomIO randomRIO getStdGen newStdGen initStdGen setStdGen getStdRandom ",
-     "pass along a generator from `mkStdGen`"},
     {"random generators other than System.Random's pure ones", " System.Random Control.Monad.Random ",
      " StatefulGen uniformM uniformRM genByteString ",
      "use `mkStdGen`, and `state (uniformR range)` in a monad"},
@@ -54,13 +53,13 @@ constexpr auto kFeatures = std::to_array<Feature>({
      "", "use the public module"},
     {"folders, processes, and handles that read files", " System.Directory System.Process ",
      " ReadMode ReadWriteMode ", "use `readFile` with `--file`, and `writeFile`"},
-    {"the foreign function interface (FFI)", " Foreign ", "",
+    {"the foreign function interface (FFI)", " Foreign Data.Array.Storable ", "",
      "use `Data.Bits`, `Data.Word` and unboxed arrays"},
     {"numbers and strings as types", " GHC.TypeLits GHC.TypeNats ", " KnownNat natVal ",
      "promote a type such as `data Nat = Z | S Nat`"},
     {"Template Haskell", " Language.Haskell.TH ", "", "generate the source beforehand"},
     {"generic programming", " Data.Dynamic Data.Generics Type.Reflection ",
-     " Generic1 typeOf typeRep gfoldl gunfold gmapT toConstr mkDataType ", "write the instances"},
+     " Generic1 typeOf typeRep gmapT gmapQ gmapM ", "write the instances"},
 });
 
 bool lists(std::string_view list, std::string_view word) {
@@ -87,6 +86,22 @@ void refuse_if_unsupported_name(std::string_view name, Position position) {
   for (const Feature& feature : kFeatures) {
     if (lists(feature.names, name))
       unsupported(position, fmt::format("{} (`{}`); {}", feature.description, name, feature.instead));
+  }
+}
+
+void refuse_left_out(const Entity& entity, Position position) {
+  if (entity.primitive) unsupported(position, entity.primitive.text().substr(kLeftOutPrimitive.size()));
+  unsupported(position, fmt::format("generic programming (`{}`); write the instances", entity.name));
+}
+
+void refuse_left_out_exports(const Module& module) {
+  std::vector<Entity*> reached = module.exports.entities();
+  absl::flat_hash_set<const Binding*> seen;
+  for (size_t next = 0; next < reached.size(); ++next) {
+    const Binding* binding = reached[next]->binding;
+    if (reached[next]->module != &module || binding == nullptr || !seen.insert(binding).second) continue;
+    if (const Expr* use = binding->left_out) refuse_left_out(*use->entity, use->position);
+    reached.insert(reached.end(), binding->uses.begin(), binding->uses.end());
   }
 }
 

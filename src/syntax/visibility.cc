@@ -16,7 +16,7 @@ void select_members(const ListItem& item, const Entity& parent, const Scope& sco
                     std::vector<Entity*>& out) {
   std::vector<Entity*> visible = parent.members;
   visible.insert(visible.end(), parent.fields.begin(), parent.fields.end());
-  visible.insert(visible.end(), parent.synonyms.begin(), parent.synonyms.end());
+  visible.insert(visible.end(), parent.bundled.begin(), parent.bundled.end());
   std::erase_if(visible, [&](const Entity* member) { return !scope.has_under_any_name(member); });
   if (item.has_all_members) out.insert(out.end(), visible.begin(), visible.end());
   for (const LocatedName& member : item.members) {
@@ -67,7 +67,7 @@ std::vector<Entity*> exported_by(const ListItem& item, const Module& module) {
     std::vector<Entity*> entities = {scope.resolve(space_of(item), item.name, item.position)};
     for (const LocatedName& member : item.members) {
       std::ranges::copy_if(scope.find(Namespace::Value, member.name),
-                           std::back_inserter(entities[0]->synonyms),
+                           std::back_inserter(entities[0]->bundled),
                            [](const Entity* entity) { return entity->matcher != nullptr; });
     }
     select_members(item, *entities[0], scope, entities);

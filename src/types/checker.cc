@@ -7,6 +7,7 @@
 #include "syntax/groups.h"
 #include "syntax/parser.h"
 #include "syntax/resolve.h"
+#include "syntax/unsupported.h"
 #include "types/derive.h"
 #include "types/printer.h"
 #include "types/superclass_loops.h"
@@ -46,6 +47,7 @@ void Checker::check_module(syntax::Module& module, bool is_whole) {
       resolve(*now.emplace_back(binding), module, module.scope, modules_);
     }
   }
+  if (!module.file->is_library()) syntax::refuse_left_out_exports(module);
   if (!module.pattern_synonyms.empty()) syntax::refuse_recursive_synonyms(now);
   Inference inference(environment_, solver_, overloading_, module);
   inference.bindings(now);
@@ -61,9 +63,10 @@ void Checker::check_module(syntax::Module& module, bool is_whole) {
 
 // Converting a declaration's types is what finds the errors in them.
 void Checker::check_declaration(const Entity& entity) {
+  if (entity.declaration != nullptr) solver_.roles().check_annotation(entity);
   if (entity.kind == Entity::Kind::Class) {
     environment_.superclasses(entity);
-  } else if (entity.kind != Entity::Kind::Data && entity.kind != Entity::Kind::Newtype &&
+  } else if ((entity.declaration == nullptr || entity.kind == Entity::Kind::Synonym) &&
              entity.has_declared_type() && !entity.is_hidden_field() && !entity.has_type_of_pattern()) {
     environment_.scheme_of(entity);
   }

@@ -67,7 +67,7 @@ void Solver::reduce_coercion(const Wanted& wanted, const std::vector<Given>& giv
       is_polytype(from) || is_partial_newtype(from, scope) || is_partial_newtype(to, scope);
   bool is_open = std::ranges::any_of(
       std::array{from, to}, [](Type* type) { return spine_of(type).head->kind == Type::Kind::Unknown; });
-  if (has_variables) {
+  if (has_variables || store_.has_family(coercion(from, to).type, position)) {
     store_.for_each_variable(
         wanted.predicate.type,
         [&](const Type* variable) { is_open |= variable->kind == Type::Kind::Unknown; }, position);

@@ -393,6 +393,7 @@ class Mapper {
                       is_fold_ ? " z" : "");
     }
     if (is_map_ && store_.is_function(type)) return format("(\\v -> {})", passed_through(type, "v"));
+    if (type->kind == Type::Kind::Family) refuse("its last parameter is the argument of a type family");
     if (has_parameter(type->function)) refuse("its last parameter is not last in a field's type");
     containers.emplace_back(type->function, instance_.position);
     if (replaces_ && type->argument == parameter_) return "(z <$)";

@@ -196,7 +196,7 @@ class Environment::Converter {
   static bool is_written(Name variable) { return !variable.text().starts_with(kPrimState); }
 
   // GHC's family `PrimState m` is a further variable of the signature here, which `PrimMonad m` fixes by a
-  // functional dependency: see lib/Lazuli/Primitive.hs. So the rest of the checker knows of no families.
+  // functional dependency: see lib/Lazuli/Primitive.hs.
   Type* thread_of(const std::vector<Type*>& monad, Position position) {
     if (monad.size() == 1) {
       const Spine spine = spine_of(monad[0]);
@@ -205,17 +205,28 @@ class Environment::Converter {
         Type* last = spine.arguments.back();
         return head->name.text() == "ST" ? last : thread_of({last}, position);
       }
+      if (head == environment_.modules().builtin_type("IO"))
+        return store_.constructor(environment_.modules().builtin_type("RealWorld"));
       if (head == nullptr && spine.arguments.empty() && is_signature_ &&
           std::ranges::count(inner_, monad[0]) == 0) {
         return variable(intern(fmt::format("{} {}", kPrimState, monad[0]->name)), position, true);
       }
     }
     syntax::unsupported(position,
-                        "type families (this `PrimState` or `PrimMonad`): they work only on a variable of a "
-                        "whole signature, or on `ST s`. Write `MVector s` and `ST s`");
+                        "this `PrimState` or `PrimMonad`: they work only on a variable of a "
+                        "whole signature, on `ST s` or on `IO`. Write `MVector s` and `ST s`");
   }
 
-  // A synonym uses up its arguments.
+  Type* family(const Entity& entity, std::vector<Type*>& arguments, Position position) {
+    const auto arity = std::ssize(entity.declaration->parameters);
+    if (std::ssize(arguments) < arity)
+      fail(position, "the type family `{}` must be given all its arguments", entity.name);
+    Type* applied = store_.apply(store_.constructor(&entity), std::span(arguments).first(arity));
+    arguments.erase(arguments.begin(), arguments.begin() + arity);
+    return store_.family(monotype(applied, position));
+  }
+
+  // A synonym or a family uses up its arguments.
   Type* constructor(const TypeExpr& written, std::vector<Type*>& arguments) {
     const Entity* entity = resolve_type(written, module_);
     if (entity->module->file->is_library() && entity->name.text() == kPrimState) {
@@ -226,6 +237,7 @@ class Environment::Converter {
       entity = entity->module->scope.resolve(syntax::Namespace::Type, {.name = intern("InThread")},
                                              written.position);
     }
+    if (entity->kind == Entity::Kind::Family) return family(*entity, arguments, written.position);
     if (entity->kind != Entity::Kind::Synonym) return store_.constructor(entity);
     const Scheme& synonym = environment_.scheme_of(*entity);
     const size_t arity = synonym.variables.size();
@@ -382,6 +394,23 @@ Scheme Environment::convert(const syntax::InstanceDecl& instance, const syntax::
   Type* type = Converter::monotype(converter.type(*instance.head->type), instance.head->type->position);
   converter.add_context(instance.head->context);
   return converter.finish(type);
+}
+
+Families::Equation Environment::convert(const syntax::Equation& equation, const Entity& family,
+                                        const syntax::Module& module) {
+  const Position position = equation.left->position;
+  const std::vector<const TypeExpr*>& items = equation.left->items;
+  const size_t arity = family.declaration->parameters.size();
+  if (std::max<size_t>(items.size(), 1) != arity + 1)
+    fail(position, "an equation of `{}` must have {} argument{}", family.name, arity, arity == 1 ? "" : "s");
+  kinds_.check_equation(equation, family, module);
+  Converter converter(*this, module, {});
+  converter.quantify_new_variables(true);
+  Type* left = store_.constructor(&family);
+  for (size_t i = 1; i < items.size(); ++i) left = store_.apply(left, converter.type(*items[i]));
+  converter.quantify_new_variables(false);
+  const Scheme right = converter.finish(Converter::monotype(converter.type(*equation.right), position));
+  return {position, right.variables.size(), Converter::monotype(left, position), right.type};
 }
 
 Scheme Environment::generic_type(const Entity& data_type) {

@@ -49,6 +49,9 @@ class Environment {
                  const std::vector<Name>& variables, const TypeVariables& outer = {});
   // The variables of the instance, its context, and the predicate that it gives.
   Scheme convert(const syntax::InstanceDecl& instance, const syntax::Module& module);
+  // It must be one of this family. Its Bound variables are numbered from the left.
+  Families::Equation convert(const syntax::Equation& equation, const Entity& family,
+                             const syntax::Module& module);
   // A data type applied to its parameters.
   Scheme generic_type(const Entity& data_type);
 

@@ -85,8 +85,11 @@ Inference::Inference(Environment& environment, Solver& solver, Overloading& out,
 void Inference::finish() {
   pay_debts();
   const std::vector<Wanted> left = solver_.solve(std::exchange(wanted_, {}), {}, 0, module_);
-  if (!left.empty())
-    syntax::fail(left[0].position, "there is no instance `{}`", Printer().show(left[0].predicate));
+  if (left.empty()) return;
+  const std::string needed = Printer().show(left[0].predicate);
+  if (solver_.is_equality(left[0].predicate))
+    syntax::fail(left[0].position, "type mismatch: no equation shows that `{}`", needed);
+  syntax::fail(left[0].position, "there is no instance `{}`", needed);
 }
 
 void Inference::local_bindings(const syntax::Declarations& declarations) {
@@ -253,6 +256,10 @@ void Inference::inferred_group(const std::vector<Binding*>& group, uint32_t oute
   std::vector<Wanted> wanted = solver_.reduce(std::exchange(wanted_, std::move(outer_wanted)), givens_,
                                               is_monomorphic ? UINT32_MAX : 0);
   if (!is_monomorphic) solver_.refuse_contests(first_contest, givens_, group[0]->position);
+  // An inferred context has no equality, since the group's values were not converted by it.
+  for (const Wanted& one : wanted) {
+    if (solver_.is_equality(one.predicate)) solver_.lift(one.predicate.type, level_, one.position);
+  }
   if (is_monomorphic || is_restricted(group)) {
     for (const Wanted& one : wanted) solver_.lift(one.predicate.type, level_, one.position);
     defer(solver_.solve(std::exchange(wanted, {}), givens_, level_, module_));
@@ -357,7 +364,9 @@ void Inference::generalise(const std::vector<Binding*>& group, const std::vector
     for (const Binding* binding : group) {
       for (const Entity* variable : binding->variables) types.push_back(open_.at(variable).type);
     }
-    context = solver_.minimal_context(connected_to(store_, types, wanted, level_, position));
+    std::vector<Wanted> of_classes = wanted;
+    std::erase_if(of_classes, [&](const Wanted& one) { return solver_.is_equality(one.predicate); });
+    context = solver_.minimal_context(connected_to(store_, types, of_classes, level_, position));
     std::vector<Given> givens = solver_.assume(context, parameters, position);
     givens.insert(givens.end(), givens_.begin(), givens_.end());
     defer(solver_.solve(wanted, givens, level_, module_));

@@ -102,7 +102,9 @@ std::vector<Inference::Debt> Inference::pay_debts() {
   debts_.erase(first, debts_.end());
   for (Debt& debt : inner) {
     assume(std::move(debt.equalities), level_, debt.position);
+    std::swap(wanted_, debt.wanted);  // It takes what a family leaves open.
     for (const auto& [outer, needed] : debt.needs) unify(outer, needed, debt.position);
+    std::swap(wanted_, debt.wanted);
     std::vector<Wanted> left = solver_.reduce(std::move(debt.wanted), debt.givens, level_);
     debt = retract(std::move(left), std::move(debt.givens), wanted_);
   }

@@ -44,11 +44,14 @@ bool is_polymorphic(const Scheme& scheme) {
 }  // namespace
 
 void Inference::unify(Type* expected, Type* actual, Position position) {
-  const TypeStore::Outcome outcome = store_.unify(expected, actual, position);
+  TypeStore::Needs open;
+  const TypeStore::Outcome outcome = store_.unify(expected, actual, position, &open);
+  for (const auto& [left, right] : open)
+    wanted_.push_back(solver_.want(solver_.equality(left, right), position, module_));
   if (outcome == TypeStore::Outcome::Unified) return;
   Printer printer;
-  const std::string wanted = printer.show(expected);
-  const std::string found = printer.show(actual);
+  const std::string wanted = printer.show(store_.families().reduce(expected, position));
+  const std::string found = printer.show(store_.families().reduce(actual, position));
   std::string_view detail;
   if (outcome == TypeStore::Outcome::Infinite) {
     detail = ", which would make an infinite type";
@@ -66,10 +69,18 @@ void Inference::unify(Type* expected, Type* actual, Position position) {
   fail(position, "type mismatch: expected `{}`, but this has type `{}`{}", wanted, found, detail);
 }
 
+bool Inference::split_function(Type* type, Type*& from, Type*& to, Position position) {
+  if (spine_of(type).head->kind != Type::Kind::Family) return store_.split_function(type, from, to, position);
+  from = fresh();
+  to = fresh();
+  unify(store_.function(from, to), type, position);
+  return true;
+}
+
 void Inference::want(Predicate predicate, const Expr& use) {
   const Wanted wanted = solver_.want(predicate, use.position, module_);
   out_.arguments[&use].push_back(wanted.evidence);
-  solver_.is_equality(predicate) ? solver_.solve_equality(wanted) : wanted_.push_back(wanted);
+  solver_.is_equality(predicate) ? solver_.solve_equality(wanted, wanted_) : wanted_.push_back(wanted);
 }
 
 Type* Inference::instantiate(const Scheme& scheme, const Expr& use) {
@@ -222,14 +233,14 @@ void Inference::check_application(const Expr& expr, Type* expected) {
   Type* result = whole;
   std::vector<Type*> parameters(parts.size());
   for (size_t i = 1; i < parts.size(); ++i) {
-    if (store_.split_function(result, parameters[i], result, expr.position)) continue;
+    if (split_function(result, parameters[i], result, expr.position)) continue;
     fail(function.position, "{} has type `{}`, so it cannot take {} argument{}",
          function.entity == nullptr ? "this" : fmt::format("`{}`", to_text(function.name)),
          Printer().show(whole), parts.size() - 1, parts.size() == 2 ? "" : "s");
   }
   Type* from = nullptr;
   Type* to = nullptr;
-  if (expr.is_section && !store_.split_function(result, from, to, expr.position))
+  if (expr.is_section && !split_function(result, from, to, expr.position))
     fail(expr.position, "this section is no function: it needs {{-# LANGUAGE PostfixOperators #-}}");
   const bool is_tuple = function.kind == Kind::Con && function.entity->name.text().starts_with('(');
   if (follows_ghc_order_ && !expr.is_expansion && !is_tuple) {
@@ -267,7 +278,7 @@ void Inference::check_function(const std::vector<syntax::Clause>& clauses, Type*
     // Only a pattern's signature makes an inferred function take a polymorphic argument.
     Type* declared = follow(result)->is_hole ? declared_polytype(*clauses[0].patterns[i]) : nullptr;
     if (declared != nullptr) unify(result, store_.function(declared, hole()), position);
-    if (store_.split_function(result, arguments[i], result, position)) continue;
+    if (split_function(result, arguments[i], result, position)) continue;
     fail(position, "type mismatch: expected `{}`, but this is a function of {} argument{}",
          Printer().show(expected), arguments.size(), arguments.size() == 1 ? "" : "s");
   }
@@ -367,7 +378,11 @@ void Inference::check_pattern(syntax::Pattern& pattern, Type* expected, bool may
       std::vector<Type*> fields(pattern.items.size());
       for (Type*& field : fields) store_.split_function(result, field, result, pattern.position);
       unify(expected, result, pattern.position);
-      if (is_existential) refine(openings_.back().givens, pattern.position);
+      if (is_existential) {
+        // That the subject has this type must be proved without what the match gives.
+        std::ranges::move(std::exchange(wanted_, {}), std::back_inserter(openings_.back().outer_wanted));
+        refine(openings_.back().givens, pattern.position);
+      }
       for (size_t n = 0; n < fields.size(); ++n) {
         const size_t i = pattern.index_of_written(n);
         check_pattern(*pattern.items[i], fields[i]);

@@ -119,6 +119,7 @@ class Inference {
   Type* instantiate(const Scheme& scheme, const syntax::Expr& use);
   void want(Predicate predicate, const syntax::Expr& use);
   void unify(Type* expected, Type* actual, Position position);
+  bool split_function(Type* type, Type*& from, Type*& to, Position position);
 
   // infer_carrier.cc
   void check_carrier(const syntax::Expr& expr, Type* expected);

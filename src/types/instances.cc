@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "types/derive.h"
+#include "types/equations.h"
 #include "types/printer.h"
 
 namespace lazuli::types {
@@ -16,6 +17,21 @@ namespace {
 // Null if the class has no parameters.
 Type* last_head(Type* predicate) {
   return predicate->kind == Type::Kind::App ? spine_of(predicate->argument).head : nullptr;
+}
+
+// Such as `a` or `f a b`. GHC infers a context on no other type.
+bool is_of_distinct_variables(Type* type) {
+  absl::flat_hash_set<uint32_t> seen;
+  for (std::vector<Type*> parts = {type}; !parts.empty();) {
+    const Type* part = parts.back();
+    parts.pop_back();
+    if (part->kind == Type::Kind::App) {
+      parts.insert(parts.end(), {part->function, part->argument});
+    } else if (part->kind != Type::Kind::Bound || !seen.insert(part->index).second) {
+      return false;
+    }
+  }
+  return true;
 }
 
 [[noreturn]] void refuse_derivation(const Instance& instance, std::string_view reason) {
@@ -74,11 +90,14 @@ Instances::Instances(Environment& environment) : environment_(environment), stor
       if (!seen.contains(import.module))
         seen.insert(seen_.at(import.module).begin(), seen_.at(import.module).end());
     }
-    for (const syntax::InstanceDecl* decl : module->instances) add_declared(*decl, *module);
+    add_equations(*module, environment);
+    for (const syntax::InstanceDecl* decl : module->instances)
+      add_equations(add_declared(*decl, *module), decl->equations, environment);
     for (const syntax::TypeDecl* decl : module->types) {
       for (const syntax::DerivedClass& derived : decl->derived) {
         Instance& added = add(derived_instance(derived, *decl->entity));
         choose_source(added, derived.derivation);
+        add_equations(added, {}, environment);
         unsettled.push_back(&added);
       }
     }
@@ -114,7 +133,7 @@ std::vector<const Instance*> Instances::candidates(Predicate predicate, const sy
     }
   };
   const Type* head = last_head(predicate.type);
-  if (head != nullptr && head->kind == Type::Kind::Unknown) {
+  if (head != nullptr && (head->kind == Type::Kind::Unknown || head->kind == Type::Kind::Family)) {
     take(by_class_, predicate.type_class);
     return found;
   }
@@ -186,6 +205,8 @@ Instance& Instances::add(Instance instance) {
   if (instance.type_class == nullptr || instance.type_class->kind != Entity::Kind::Class) {
     fail(instance.position, "`{}` is a type, not a class", Printer().show(spine_of(instance.head.type).head));
   }
+  if (store_.has_family(instance.head.type, instance.position))
+    fail(instance.position, "the head of an instance cannot have a type family in it");
   // Values are converted on the word of these, which only the library may give.
   const bool vouches = environment_.vouches_for_representation(*instance.type_class);
   if (!instance.module->file->is_library() && (vouches || hides_its_methods(*instance.type_class)))
@@ -206,16 +227,19 @@ Instance& Instances::add(Instance instance) {
   return added;
 }
 
-void Instances::add_declared(const syntax::InstanceDecl& decl, syntax::Module& module) {
+const Instance& Instances::add_declared(const syntax::InstanceDecl& decl, syntax::Module& module) {
   Instance& added = add({.is_incoherent = decl.is_incoherent,
                          .head = environment_.convert(decl, module),
                          .module = &module,
                          .position = decl.head->type->position,
                          .methods = &decl.methods});
-  if (decl.derivation) return choose_source(added, *decl.derivation);
-  if (!decl.methods.bindings.empty() || !has_generic_default(added)) return;
-  if (!is_generic(added)) require_constructors(added);
-  added.source = Source::Generated;
+  if (decl.derivation) {
+    choose_source(added, *decl.derivation);
+  } else if (decl.methods.bindings.empty() && has_generic_default(added)) {
+    if (!is_generic(added)) require_constructors(added);
+    added.source = Source::Generated;
+  }
+  return added;
 }
 
 // Whether the type's own module, or another that sees its constructors, has laid them open to generic code.
@@ -339,6 +363,7 @@ bool Instances::grow_context(Instance& instance) {
 }
 
 void Instances::require(Instance& instance, Predicate predicate, Position position, size_t depth) {
+  predicate.type = store_.families().reduce(predicate.type, position);
   goals_.resize(depth);
   const auto is_same = [&](Type* goal) { return store_.equal(goal, predicate.type, position); };
   if (std::ranges::any_of(goals_, is_same)) return;
@@ -347,7 +372,7 @@ void Instances::require(Instance& instance, Predicate predicate, Position positi
   Choice choice = choose(predicate, position, *instance.module);
   std::ranges::replace(choice.variables, nullptr, store_.rigid({}, 0));
   if (choice.instance == nullptr || depth > kMaxInstanceDepth) {
-    if (predicate.type->kind != Type::Kind::App || predicate.type->argument->kind != Type::Kind::Bound) {
+    if (predicate.type->kind != Type::Kind::App || !is_of_distinct_variables(predicate.type->argument)) {
       fail(position, "cannot derive `{}` for `{}`: there is no instance `{}`", instance.type_class->name,
            instance.type->name, Printer().show(predicate));
     }

@@ -74,7 +74,7 @@ class Instances {
 
  private:
   Instance& add(Instance instance);
-  void add_declared(const syntax::InstanceDecl& decl, syntax::Module& module);
+  const Instance& add_declared(const syntax::InstanceDecl& decl, syntax::Module& module);
   Instance derived_instance(const syntax::DerivedClass& derived, const Entity& type);
   void choose_source(Instance& instance, const syntax::Derivation& derivation);
   void check_key(const Instance& instance) const;

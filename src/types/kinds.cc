@@ -14,7 +14,8 @@ Kinds::Kinds(syntax::ModuleSet& modules, TypeStore& store)
 
 void Kinds::infer(const syntax::Module& module) {
   for (const syntax::TypeDecl* decl : module.types) {
-    Type* kind = decl->kind == Entity::Kind::Synonym ? store_.unknown(0) : star_;
+    Type* kind =
+        decl->kind == Entity::Kind::Synonym || decl->kind == Entity::Kind::Family ? store_.unknown(0) : star_;
     for (size_t i = 0; i < decl->parameters.size(); ++i) kind = store_.function(store_.unknown(0), kind);
     kinds_[decl->entity] = kind;
   }
@@ -48,6 +49,10 @@ void Kinds::check_declaration(const syntax::TypeDecl& decl, const syntax::Module
     for (const TypeExpr* constraint : constructor.hidden.context) check_constraint(*constraint, own);
     for (const syntax::FieldDecl& field : constructor.fields) check(*field.type, star_, own);
   }
+  for (const syntax::TypeDecl* family : decl.families) share_with_family(*family, context);
+  if (decl.is_closed) {
+    for (const syntax::Equation& equation : decl.equations) check_equation(equation, *decl.entity, module);
+  }
   for (const TypeExpr* superclass : decl.superclasses) check_constraint(*superclass, context);
   for (const auto& signature : decl.methods.signatures) {
     Context own = context;
@@ -55,6 +60,22 @@ void Kinds::check_declaration(const syntax::TypeDecl& decl, const syntax::Module
   }
   context.allows_classes = module.extensions.has(syntax::Extension::ConstraintKinds);
   if (decl.expansion != nullptr) check(*decl.expansion, result, context);
+}
+
+void Kinds::share_with_family(const syntax::TypeDecl& family, const Context& of_class) {
+  Type* rest = kinds_[family.entity];
+  for (const Name name : family.parameters) {
+    Type* parameter = nullptr;
+    store_.split_function(rest, parameter, rest, family.position);
+    if (const auto found = of_class.variables.find(name); found != of_class.variables.end())
+      store_.unify(parameter, found->second, family.position);
+  }
+}
+
+void Kinds::check_equation(const syntax::Equation& equation, const Entity& family,
+                           const syntax::Module& module) {
+  Context context{module};
+  check(*equation.right, apply_kind(kind_of(family), *equation.left, context), context);
 }
 
 // A written kind settles what no use has. One that a use contradicts is passed over.
@@ -66,6 +87,8 @@ void Kinds::take_written_kinds(const syntax::TypeDecl& decl) {
     if (kind != nullptr && kind->kind == TypeExpr::Kind::App)
       store_.unify(parameter, convert(*kind), decl.position);
   }
+  if (decl.kind == Entity::Kind::Family && decl.written_result_kind != nullptr)
+    store_.unify(rest, convert(*decl.written_result_kind), decl.position);
 }
 
 // What a name stands for is left open, and so is `*` unless a use says otherwise.
@@ -113,6 +136,7 @@ void Kinds::check_constraint(const TypeExpr& constraint, Context& context) {
     for (size_t i = 1; i < constraint.items.size(); ++i) check_constraint(*constraint.items[i], context);
     return;
   }
+  if (entity->kind == Entity::Kind::Family) syntax::unsupported(head.position, "a family of constraints");
   if (entity->kind != Entity::Kind::Class && entity->kind != Entity::Kind::Synonym) {
     fail(head.position, "`{}` is a type, not a class", entity->name);
   }
@@ -134,7 +158,7 @@ void Kinds::check(const TypeExpr& type, Type* expected, Context& context) {
 Type* Kinds::kind_of(const TypeExpr& type, Context& context) {
   if (type.kind == TypeExpr::Kind::Var) {
     Type*& kind = context.variables[type.name.name];
-    if (kind == nullptr) kind = store_.unknown(0);
+    if (kind == nullptr || type.name.name.text() == "_") kind = store_.unknown(0);
     return kind;
   }
   if (type.kind == TypeExpr::Kind::Con) {

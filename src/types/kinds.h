@@ -18,6 +18,7 @@ class Kinds {
 
   void check_signature(const syntax::QualifiedType& signature, const syntax::Module& module);
   void check_instance(const syntax::QualifiedType& head, const syntax::Module& module);
+  void check_equation(const syntax::Equation& equation, const Entity& family, const syntax::Module& module);
 
   // How many arguments the last parameter of a class takes.
   [[nodiscard]] size_t arity_of_last_parameter(const Entity& type_class) const;
@@ -30,6 +31,7 @@ class Kinds {
   };
 
   void check_declaration(const syntax::TypeDecl& decl, const syntax::Module& module);
+  void share_with_family(const syntax::TypeDecl& family, const Context& of_class);
   void take_written_kinds(const syntax::TypeDecl& decl);
   Type* convert(const syntax::TypeExpr& kind);
   void check(const syntax::QualifiedType& signature, Context& context);

@@ -18,7 +18,12 @@ std::string parenthesise(bool is_needed, const std::string& text) {
 
 std::string Printer::show(Type* type, Place place) {
   if (++parts_ > kMaxShownParts) return "...";
-  const Spine spine = spine_of(type);
+  Spine spine = spine_of(type);
+  if (spine.head->kind == Type::Kind::Family) {
+    const std::vector<Type*> further = std::move(spine.arguments);
+    spine = spine_of(spine.head->argument);
+    spine.arguments.insert(spine.arguments.end(), further.begin(), further.end());
+  }
   if (is_polytype(type)) return parenthesise(place != Place::Top, show_polytype(spine));
   if (std::string special = show_special(spine, place); !special.empty()) return special;
   std::string text = show_head(spine.head);

@@ -25,13 +25,29 @@ constexpr auto kDeclared = std::to_array<Declared>({{"Map", "nr"},
                                                     {"STRef", "nr"},
                                                     {"STArray", "nnr"},
                                                     {"STUArray", "nnn"},
+                                                    {"IOArray", "nr"},
+                                                    {"IOUArray", "nn"},
                                                     {"Mutable", "nnn"},
                                                     {"Pointers", "r"},
                                                     {"Narrow", "n"},
                                                     {"Proxy", "p"},
                                                     {"Const", "rp"}});
 
+Role role_of(char initial) {
+  return initial == 'n' ? Role::Nominal : initial == 'r' ? Role::Representational : Role::Phantom;
+}
+
 }  // namespace
+
+void Roles::check_annotation(const Entity& type) {
+  const std::optional<syntax::RoleAnnotation>& annotation = type.declaration->annotation;
+  for (size_t i = 0; annotation && i < annotation->roles.size(); ++i) {
+    const Role role = of(type)[i];
+    if (annotation->roles[i] == '_' || role == role_of(annotation->roles[i])) continue;
+    syntax::fail(annotation->position, "the role of `{}` in `{}` must be {}", type.declaration->parameters[i],
+                 type.name, role == Role::Nominal ? "nominal" : "at least representational");
+  }
+}
 
 // The least fixed point, over all the types that this one leads to.
 const std::vector<Role>& Roles::of(const Entity& type) {
@@ -58,9 +74,11 @@ const std::vector<Role>& Roles::so_far(const Entity& type) {
   const auto* declared = std::ranges::find(kDeclared, type.name.text(), &Declared::type);
   if (declared != kDeclared.end() && type.module->file->is_library()) {
     LAZULI_CHECK(declared->roles.size() == roles.size());
-    for (size_t i = 0; i < roles.size(); ++i)
-      roles[i] = static_cast<Role>(std::string_view("prn").find(declared->roles[i]));
+    std::ranges::transform(declared->roles, roles.begin(), role_of);
     return roles;
+  }
+  if (const auto& annotation = type.declaration->annotation) {
+    for (size_t i = 0; i < roles.size(); ++i) roles[i] = std::max(roles[i], role_of(annotation->roles[i]));
   }
   std::vector<Type*>& parts = unsettled_.emplace_back(Unsettled{&roles}).parts;
   for (const Entity* constructor : type.members) {
@@ -78,6 +96,7 @@ bool Roles::mark(Type* part, Role place, std::vector<Role>& roles) {
   const Type& head = *spine.head;
   bool has_changed = head.kind == Type::Kind::Bound && head.index < roles.size() && roles[head.index] < place;
   if (has_changed) roles[head.index] = place;
+  if (head.kind == Type::Kind::Family) has_changed = mark(head.argument, Role::Nominal, roles);
   for (size_t i = 0; i < spine.arguments.size(); ++i) {
     Role inner = head.kind == Type::Kind::Forall ? place : Role::Nominal;
     if (place != Role::Nominal && head.kind == Type::Kind::Con && i < so_far(*head.constructor).size()) {

@@ -1,10 +1,10 @@
 // What `coerce` may do to each parameter of a type. Not thread-safe.
 //
 // A parameter is nominal if the type depends on more than its representation: a class is asked about it, it
-// is the argument of a type variable, or it is part of a nominal argument. A few of the library's types have
-// invariants that their fields do not show, and have the roles that GHC's declare. It is phantom if no field
-// uses it, but the library's primitive types do not show what they hold, so only a declared parameter of the
-// library's is.
+// is the argument of a type variable or a family, or it is part of a nominal argument. A few of the library's
+// types have invariants that their fields do not show, and have the roles that GHC's declare. It is phantom
+// if no field uses it, but the library's primitive types do not show what they hold, so only a declared
+// parameter of the library's is. An annotation can only make a role stricter.
 #pragma once
 
 #include <absl/container/node_hash_map.h>
@@ -23,6 +23,8 @@ class Roles {
   explicit Roles(Environment& environment) : environment_(environment) {}
 
   const std::vector<Role>& of(const Entity& type);  // Or of a class.
+  // Refuses an annotation that allows more than the type's parts do.
+  void check_annotation(const Entity& type);
 
  private:
   struct Unsettled {

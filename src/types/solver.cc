@@ -28,6 +28,9 @@ bool is_standard(const Entity& type_class) {
 }
 
 [[noreturn]] void refuse_ambiguous(const Wanted& wanted) {
+  if (wanted.predicate.type_class->name.text() == "~")
+    fail(wanted.position, "ambiguous type: nothing settles `{}`; add a type signature",
+         Printer().show(wanted.predicate));
   fail(wanted.position, "ambiguous type: nothing says which instance `{}` is meant; add a type annotation",
        Printer().show(wanted.predicate));
 }
@@ -37,15 +40,11 @@ void refuse_if_left_out(const Wanted& wanted, const Entity* type) {
   const Entity& type_class = *wanted.predicate.type_class;
   if (type == nullptr || !type->module->file->is_library() || !type_class.module->file->is_library()) return;
   const std::string instance = fmt::format("{} {}", type_class.name, type->name);
-  const auto refuse = [&](std::string_view feature, std::string_view part, std::string_view instead) {
-    syntax::unsupported(wanted.position, fmt::format("{} ({}); {}", feature, part, instead));
-  };
-  if (instance == "InThread IO")
-    refuse("mutable state outside runST", "a mutable vector in IO", "use `runST`, `create` or `modify`");
-  if (instance == "Alternative IO" || instance == "MonadPlus IO")
-    refuse("catching exceptions", "the instance " + instance, "use `MaybeT IO`, or `unless` and `fail`");
   if (instance == "MonadFix IO" || instance == "MonadFix ST")
-    refuse("actions inside a thunk", "the instance " + instance, "tie the knot with `let`, or an `STRef`");
+    syntax::unsupported(
+        wanted.position,
+        fmt::format("actions inside a thunk (the instance {}); tie the knot with `let`, or an `STRef`",
+                    instance));
 }
 
 }  // namespace
@@ -62,14 +61,21 @@ const Evidence* Solver::converted(const Evidence* evidence, EvidenceList equalit
       .kind = Evidence::Kind::Converted, .type_class = evidence->type_class, .parts = std::move(equalities)});
 }
 
-void Solver::solve_equality(const Wanted& wanted) {
+Predicate Solver::equality(Type* left, Type* right) {
+  return {equality_, store_.apply(store_.predicate(equality_, left).type, right)};
+}
+
+void Solver::solve_equality(const Wanted& wanted, std::vector<Wanted>& out) {
   const std::vector<Type*> sides = spine_of(wanted.predicate.type).arguments;
-  if (store_.unify(sides[0], sides[1], wanted.position) != TypeStore::Outcome::Unified) {
+  TypeStore::Needs open;
+  if (store_.unify(sides[0], sides[1], wanted.position, &open) != TypeStore::Outcome::Unified) {
     Printer printer;
     const std::string left = printer.show(sides[0]);
     fail(wanted.position, "type mismatch: this needs `{}` to be `{}`", left, printer.show(sides[1]));
   }
-  ++improvements_;
+  if (open.size() != 1 || !store_.equal(open[0].first, sides[0], wanted.position)) ++improvements_;
+  for (const auto& [left, right] : open)
+    out.push_back(want(equality(left, right), wanted.position, *wanted.module));
   wanted.evidence->kind = Evidence::Kind::Instance;
   wanted.evidence->instance = instances_.candidates(wanted.predicate, *wanted.module)[0];
 }
@@ -151,12 +157,13 @@ std::vector<Wanted> Solver::reduce(std::vector<Wanted> wanted, const std::vector
   return wanted;
 }
 
-void Solver::reduce(const Wanted& wanted, const std::vector<Given>& givens, Care care, size_t depth,
+void Solver::reduce(Wanted wanted, const std::vector<Given>& givens, Care care, size_t depth,
                     std::vector<Wanted>& out) {
+  wanted.predicate.type = store_.families().reduce(wanted.predicate.type, wanted.position);
   const auto& [predicate, evidence, position, module, left_behind] = wanted;
   if (depth > kMaxInstanceDepth)
     fail(position, "the search for an instance `{}` does not end", predicate.type_class->name);
-  if (is_equality(predicate)) return solve_equality(wanted);
+  if (is_equality(predicate)) return solve_equality(wanted, out);
   goals_.resize(depth);
   if (const std::vector<Wanted> implied = with_dependencies(wanted);
       !implied.empty() && given_for(wanted, givens) == nullptr) {
@@ -280,11 +287,11 @@ void Solver::improve(const Wanted& wanted, Type* other, size_t other_variables) 
       return store_.match(theirs[i], ours[i], variables, wanted.position) == TypeStore::Match::Yes;
     };
     if (!std::ranges::all_of(dependency.from, agrees) || std::ranges::all_of(dependency.to, agrees)) continue;
-    ++improvements_;
+    TypeStore::Needs open;  // A dependency only suggests types, so nothing rests on these.
     for (const size_t i : dependency.to) {
       Type* determined = store_.substitute(theirs[i], complete(variables), wanted.position);
       const uint32_t scope = store_.set_scope(UINT32_MAX);  // Whatever a dependency finds is found late.
-      const TypeStore::Outcome outcome = store_.unify(ours[i], determined, wanted.position);
+      const TypeStore::Outcome outcome = store_.unify(ours[i], determined, wanted.position, &open);
       store_.set_scope(scope);
       if (outcome == TypeStore::Outcome::Unified) continue;
       Printer printer;
@@ -293,6 +300,7 @@ void Solver::improve(const Wanted& wanted, Type* other, size_t other_variables) 
            "type mismatch: this needs `{}`, but the class's dependency says that `{}` is `{}`", needed,
            printer.show(ours[i]), printer.show(determined));
     }
+    if (open.empty()) ++improvements_;
   }
 }
 

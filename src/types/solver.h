@@ -42,7 +42,10 @@ class Solver {
   const Evidence* converted(const Evidence* evidence, EvidenceList equalities);
   // Whether it has Unknowns, and only the bindings outside `level` can find them.
   bool waits_for_outside(const Wanted& wanted, uint32_t level);
-  void solve_equality(const Wanted& wanted);
+  // What waits for a family to be reduced goes in `out`.
+  void solve_equality(const Wanted& wanted, std::vector<Wanted>& out);
+  Predicate equality(Type* left, Type* right);
+  Roles& roles() { return roles_; }
 
   // Makes a Parameter for each predicate, and gives all that follows from them. Only a predicate that is
   // smaller than `size_limit` gives its superclasses.
@@ -84,7 +87,7 @@ class Solver {
 
   Wanted want_part(const Wanted& whole, Predicate part);  // Its evidence is the next part of the whole's.
   std::vector<Wanted> reduce(std::vector<Wanted> wanted, const std::vector<Given>& givens, Care care);
-  void reduce(const Wanted& wanted, const std::vector<Given>& givens, Care care, size_t depth,
+  void reduce(Wanted wanted, const std::vector<Given>& givens, Care care, size_t depth,
               std::vector<Wanted>& out);
   void reduce_coercion(const Wanted& wanted, const std::vector<Given>& givens, Care care, size_t depth,
                        std::vector<Wanted>& out);

@@ -50,16 +50,19 @@ bool is_polytype(Type* type) {
 // One traversal. Types share their parts, so a small one in memory can be exponentially large as a tree.
 class TypeStore::Walk {
  public:
-  Walk(TypeStore& store, Position position) : store_(store), position_(position) {}
+  Walk(TypeStore& store, Position position, Needs* open = nullptr)
+      : store_(store), position_(position), open_(open) {}
 
   Outcome unify(Type* left, Type* right) {
-    left = step(left);
-    right = follow(right);
+    left = reduced(step(left));
+    right = reduced(follow(right));
     if (left == right) return Outcome::Unified;
     if (left->kind == Kind::Unknown && right->kind == Kind::Unknown && is_outer(left) != is_outer(right))
       return is_outer(left) ? link(right, left) : link(left, right);
-    if (right->kind == Kind::Unknown && !left->is_hole) return link(right, left);
-    if (left->kind == Kind::Unknown) return link(left, right);
+    if (right->kind == Kind::Unknown && !left->is_hole) return link_or_leave(right, left);
+    if (left->kind == Kind::Unknown) return link_or_leave(left, right);
+    if (left->kind == Kind::Family) return equal(left, right) ? Outcome::Unified : leave(left, right);
+    if (right->kind == Kind::Family) return leave(right, left);
     if ((is_outer(left) || is_outer(right)) && store_.is_vague())
       return is_outer(left) ? link(left, right) : link(right, left);
     if (left->kind != Kind::App || right->kind != Kind::App) {
@@ -72,8 +75,10 @@ class TypeStore::Walk {
 
   // Of two variables, the inner one comes to stand for the outer.
   void assume(Type* left, Type* right) {
-    left = step(left);
-    right = follow(right);
+    left = store_.families_.reduce(step(left), position_);
+    right = store_.families_.reduce(follow(right), position_);
+    if (left->kind == Kind::Family || right->kind == Kind::Family)
+      return store_.families_.assume(left, right, store_.assuming_, position_);
     if (left->kind == Kind::App && right->kind == Kind::App) {
       assume(left->function, right->function);
       return assume(left->argument, right->argument);
@@ -92,21 +97,24 @@ class TypeStore::Walk {
     }
     if (type->kind <= Kind::Rigid)
       return type->level < level && (type->kind == Kind::Unknown || store_.is_vague());
+    if (type->kind == Kind::Family) return may_be_refined(type->argument, level);
     if (type->kind != Kind::App) return false;
     return may_be_refined(type->function, level) || may_be_refined(type->argument, level);
   }
 
   bool equal(Type* left, Type* right) {
-    left = step(left);
-    right = follow(right);
+    left = reduced(step(left));
+    right = reduced(follow(right));
     if (left == right || is_same_constructor(left, right)) return true;
+    if (left->kind == Kind::Family && right->kind == Kind::Family)
+      return equal(left->argument, right->argument);
     return left->kind == Kind::App && right->kind == Kind::App && equal(left->function, right->function) &&
            equal(left->argument, right->argument);
   }
 
   Match match(Type* pattern, Type* type, std::span<Type*> for_bound) {
-    pattern = step(pattern);
-    type = follow(type);
+    pattern = reduced(step(pattern));
+    type = reduced(follow(type));
     if (pattern->kind == Kind::Bound && !for_bound.empty()) {
       // As in unification, no variable stands for a polytype, or for a piece of one.
       bool has_forall = false;
@@ -118,6 +126,10 @@ class TypeStore::Walk {
     }
     if (pattern == type || is_same_constructor(pattern, type)) return Match::Yes;
     if (pattern->kind == Kind::Unknown || type->kind == Kind::Unknown) return Match::Perhaps;
+    if (pattern->kind == Kind::Family || type->kind == Kind::Family) {
+      if (for_bound.empty() && equal(pattern, type)) return Match::Yes;
+      return has_unknown(pattern) || has_unknown(type) ? Match::Perhaps : Match::No;
+    }
     if (pattern->kind != Kind::App || type->kind != Kind::App) return Match::No;
     const Match first = match(pattern->function, type->function, for_bound);
     return first == Match::No ? first : std::min(first, match(pattern->argument, type->argument, for_bound));
@@ -132,6 +144,7 @@ class TypeStore::Walk {
       }
       return for_bound[type->index];
     }
+    if (type->kind == Kind::Family) return store_.family(substitute(type->argument, for_bound));
     return store_.apply(substitute(type->function, for_bound), substitute(type->argument, for_bound));
   }
 
@@ -139,6 +152,10 @@ class TypeStore::Walk {
     type = step(type);
     if (type->kind == Kind::Unknown || type->kind == Kind::Rigid || type->kind == Kind::Quantified)
       return replace(type);
+    if (type->kind == Kind::Family) {
+      Type* applied = map_variables(type->argument, replace);
+      return applied == type->argument ? type : store_.family(applied);
+    }
     if (type->kind != Kind::App) return type;
     Type* function = map_variables(type->function, replace);
     Type* argument = map_variables(type->argument, replace);
@@ -146,8 +163,8 @@ class TypeStore::Walk {
   }
 
   void for_each_leaf(Type* type, absl::FunctionRef<void(Type*)> visit) {
-    for (type = step(type); type->kind == Kind::App; type = step(type->argument)) {
-      for_each_leaf(type->function, visit);
+    for (type = step(type); type->kind >= Kind::App; type = step(type->argument)) {
+      if (type->kind == Kind::App) for_each_leaf(type->function, visit);
     }
     visit(type);
   }
@@ -182,6 +199,30 @@ class TypeStore::Walk {
       syntax::fail(position_, "a type here is too large: the limit is {} parts", kMaxTypeNodes);
     }
     return follow(type);
+  }
+
+  Type* reduced(Type* type) {
+    return type->kind == Kind::Family ? store_.families_.reduce(type, position_) : type;
+  }
+
+  bool has_unknown(Type* type) {
+    bool found = false;
+    for_each_leaf(type, [&](Type* leaf) { found |= leaf->kind == Kind::Unknown; });
+    return found;
+  }
+
+  Outcome leave(Type* left, Type* right) {
+    if (open_ == nullptr) return Outcome::Different;
+    open_->emplace_back(left, right);
+    return Outcome::Unified;
+  }
+
+  // A variable that is in the way may be in a family's argument, and go once that is reduced.
+  Outcome link_or_leave(Type* unknown, Type* type) {
+    const Outcome outcome = link(unknown, store_.families_.reduce(type, position_));
+    const bool is_in_the_way = outcome == Outcome::Infinite || outcome == Outcome::Escapes;
+    if (!is_in_the_way || type->has_forall || !store_.has_family(type, position_)) return outcome;
+    return leave(type, unknown);
   }
 
   [[nodiscard]] bool is_outer(const Type* type) const {
@@ -228,6 +269,7 @@ class TypeStore::Walk {
 
   TypeStore& store_;
   Position position_;
+  Needs* open_;
   size_t nodes_ = 0;
 };
 
@@ -237,8 +279,10 @@ Type* TypeStore::bound(size_t index, Name name) {
 
 Type* TypeStore::constructor(const Entity* entity) {
   const auto found = kinds_.find(entity);
-  return add(
-      {.kind = Kind::Con, .constructor = entity, .sort = found == kinds_.end() ? nullptr : found->second});
+  return add({.kind = Kind::Con,
+              .is_plain = true,
+              .constructor = entity,
+              .sort = found == kinds_.end() ? nullptr : found->second});
 }
 
 void TypeStore::set_kind(const Entity* entity, Type* kind) {
@@ -258,6 +302,7 @@ Type* TypeStore::apply(Type* function, Type* argument) {
   return add({.kind = Kind::App,
               .has_bound = function->has_bound || argument->has_bound,
               .has_forall = function->has_forall || argument->has_forall,
+              .is_plain = function->is_plain && argument->is_plain,
               .sort = is_known ? kind->argument : nullptr,
               .function = function,
               .argument = argument});
@@ -266,6 +311,15 @@ Type* TypeStore::apply(Type* function, Type* argument) {
 Type* TypeStore::apply(Type* function, std::span<Type* const> arguments) {
   for (Type* argument : arguments) function = apply(function, argument);
   return function;
+}
+
+Type* TypeStore::family(Type* applied) {
+  families_.note_use();
+  return add({.kind = Kind::Family,
+              .has_bound = applied->has_bound,
+              .has_forall = applied->has_forall,
+              .sort = applied->sort,
+              .argument = applied});
 }
 
 Type* TypeStore::close(const Polytype& polytype) {
@@ -327,8 +381,8 @@ bool TypeStore::split_function(Type* type, Type*& from, Type*& to, Position posi
   return unify(type, function(from, to), position) == Outcome::Unified;
 }
 
-TypeStore::Outcome TypeStore::unify(Type* left, Type* right, Position position) {
-  return Walk(*this, position).unify(left, right);
+TypeStore::Outcome TypeStore::unify(Type* left, Type* right, Position position, Needs* open) {
+  return Walk(*this, position, open).unify(left, right);
 }
 
 bool TypeStore::equal(Type* left, Type* right, Position position) {
@@ -353,6 +407,14 @@ size_t TypeStore::size_of(Type* type, Position position) {
   return size;
 }
 
+bool TypeStore::has_family(Type* type, Position position) {
+  bool found = false;
+  Walk(*this, position).for_each_leaf(type, [&](Type* leaf) {
+    found |= leaf->kind == Kind::Con && leaf->constructor->kind == Entity::Kind::Family;
+  });
+  return found;
+}
+
 void TypeStore::for_each_variable(Type* type, absl::FunctionRef<void(Type*)> visit, Position position) {
   Walk(*this, position).for_each_leaf(type, [&](Type* leaf) {
     if (leaf->kind <= Kind::Bound) visit(leaf);
@@ -368,7 +430,8 @@ void TypeStore::assume_equal(Type* left, Type* right, Position position) {
 }
 
 bool TypeStore::may_be_refined(Type* type, uint32_t level, Position position) {
-  return Walk(*this, position).may_be_refined(type, level);
+  // Any type may hold a family, behind a newtype or a class.
+  return families_.has_assumed(level) || Walk(*this, position).may_be_refined(type, level);
 }
 
 TypeStore::Needs TypeStore::needs(Start since, Position position) {
@@ -390,6 +453,7 @@ void TypeStore::retract(Start since) {
     temporary_.back().variable->link = nullptr;
     temporary_.back().variable->temporary_at = 0;
   }
+  families_.retract(since.equations);
   assuming_ = since.outer_level;
 }
 

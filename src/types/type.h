@@ -13,6 +13,9 @@
 // Equalities can be assumed for a while: see infer_equalities.cc. The links that they make, from Rigids too,
 // are temporary. So is that of any Unknown from outside their level, and nothing escapes by such a link.
 //
+// A type family with its arguments is a node of its own, so that nothing takes it apart as an application:
+// see Note [Families]. Whatever compares types reduces it first.
+//
 // A polymorphic type inside another is an application too, so that most walks need not know of it:
 // `Forall variables context type`, where the first two are applications of Forall to their items. Each of its
 // variables is a Quantified, which is known by its address.
@@ -30,6 +33,7 @@
 #include <vector>
 
 #include "syntax/entity.h"
+#include "types/families.h"
 
 namespace lazuli::types {
 
@@ -48,11 +52,13 @@ struct Type {
     Forall,
     Con,
     App,
+    Family,  // `argument` is the family, applied to as many arguments as it has parameters.
   };
   Kind kind = Kind::Unknown;
   bool has_bound = false;
   bool has_forall = false;  // Not counting what is behind a hole's link.
   bool is_hole = false;
+  bool is_plain = false;  // It has only constructors in it, and no link.
   uint32_t level = 0;
   uint32_t index = 0;
   uint32_t reach = 0;  // If only temporary links have lifted it: how deep a Rigid it may still stand for.
@@ -102,7 +108,11 @@ class TypeStore {
   enum class Outcome : uint8_t { Unified, Different, Infinite, Escapes, OtherKind, Polymorphic };
   enum class Match : uint8_t { No, Perhaps, Yes };
 
+  using Needs = std::vector<std::pair<Type*, Type*>>;  // Types that must be equal.
+
   explicit TypeStore(const Entity* arrow) : arrow_(constructor(arrow)) {}
+
+  Families& families() { return families_; }
 
   Type* unknown(uint32_t level) { return add({.kind = Type::Kind::Unknown, .level = level}); }
   Type* hole(uint32_t level) { return add({.kind = Type::Kind::Unknown, .is_hole = true, .level = level}); }
@@ -114,6 +124,7 @@ class TypeStore {
   void set_kind(const Entity* entity, Type* kind);
   Type* apply(Type* function, Type* argument);
   Type* apply(Type* function, std::span<Type* const> arguments);
+  Type* family(Type* applied);
   Predicate predicate(const Entity* type_class, Type* argument) {
     return {type_class, apply(constructor(type_class), argument)};
   }
@@ -132,7 +143,9 @@ class TypeStore {
   bool split_function(Type* type, Type*& from, Type*& to, Position position);
 
   // Each of these refuses, at `position`, a type of more than kMaxTypeNodes.
-  Outcome unify(Type* left, Type* right, Position position);
+  // What a family that cannot be reduced leaves open goes in `open`, which the caller must prove. Without
+  // that, the types count as different.
+  Outcome unify(Type* left, Type* right, Position position, Needs* open = nullptr);
   bool equal(Type* left, Type* right, Position position);
   // It also refuses a type that has another kind than its Bound variable.
   Type* substitute(Type* type, std::span<Type* const> for_bound, Position position);
@@ -146,6 +159,7 @@ class TypeStore {
   Type* map_variables(Type* type, absl::FunctionRef<Type*(Type*)> replace, Position position);
   size_t size_of(Type* type, Position position);  // How many variables and constructors it has.
   void refuse_if_large(Type* type, Position position) { size_of(type, position); }
+  bool has_family(Type* type, Position position);
   // Passes over each Quantified.
   void for_each_variable(Type* type, absl::FunctionRef<void(Type*)> visit, Position position);
 
@@ -153,10 +167,12 @@ class TypeStore {
 
   struct Start {
     size_t links = 0;
+    size_t equations = 0;
     uint32_t outer_level = 0;
   };
-  using Needs = std::vector<std::pair<Type*, Type*>>;
-  Start begin_assuming(uint32_t level) { return {temporary_.size(), std::exchange(assuming_, level)}; }
+  Start begin_assuming(uint32_t level) {
+    return {temporary_.size(), families_.assumptions(), std::exchange(assuming_, level)};
+  }
   // If they cannot be equal, only a part of it is assumed.
   void assume_equal(Type* left, Type* right, Position position);
   // Whether the assumptions of that level have changed the type, or may have once more is known.
@@ -184,6 +200,7 @@ class TypeStore {
     Type* variable = nullptr;
     bool is_assumed = false;
   };
+  Families families_{*this};
   std::vector<Temporary> temporary_;
   uint32_t assuming_ = 0;
   uint32_t scope_ = 0;

@@ -28,12 +28,12 @@ OWN_MODULES = ("Control.Kernel", "Control.Parallel.Memo", "Control.Parallel.Sear
                "Data.MemoTrie")
 NOT_PROBED = re.compile(
     r"forever|until|m?fix|some|many|iterateUntil|unfold(r|l|Tree|Forest).*|from.*(Asc|Desc)List.*"
-    r"|.*(Monotonic|Antitone)|floatToDigits|mergeWithKey|unsafe.*|trace.*"
+    r"|.*(Monotonic|Antitone)|floatToDigits|mergeWithKey|gcast.|unsafe.*|trace.*"
 )
 # docs/library.md says how these differ.
 DIFFERENT = re.compile(r".* (getN|n)umCapabilities .*")
 # The samples are of the strict type with the same name.
-UNSAMPLED_MODULES = ("Data.ByteString.Lazy", "Data.ByteString.Builder", "Data.Binary")
+UNSAMPLED_MODULES = ("Data.ByteString.Lazy", "Data.ByteString.Builder", "Data.Binary", "Data.Data")
 NO_SAMPLES = re.compile(r"forall|PrimState|MVector|Vector v")
 MOST_ARGUMENTS = 4
 VARIABLE = re.compile(r"(?<![\w'])(?!forall)[a-z_][\w']*")

@@ -27,13 +27,15 @@ Results differ from GHC's in these places:
 | A strict fold or a test for a submap, over undefined values | The order of evaluation can decide which fails |
 | `unsafeAt`, `unsafeRead`, `unsafeWrite`; `unsafeFreeze`, `unsafeThaw` | Check the index; copy |
 | Other `unsafe` functions on vectors | Do as the safe ones |
-| `PrimMonad m`, `PrimState m` | Only in signatures. `m` is `ST s` or transformers over it, and never `IO` |
+| `PrimMonad m`, `PrimState m` | Only in signatures. `m` is `ST s`, `IO` or transformers over them |
 | `zip` and `unzip` of unboxed vectors | Copy, unless they fuse. The parts of a tuple are stored side by side |
 | `Unbox`, `Vector`, `MVector`, `Uniform`, `UniformRange` | No instances but the library's |
 | Inserting an equal key in a `HashMap` | Replaces it. GHC keeps the old if both values are at one address |
 | `castDoubleToWord64`, `hash` | Every NaN has the bits of `0 / 0` |
 | `toChunks` of lazy `Text` from input | Chunks of about 32 kB. GHC's depend on how the bytes arrive |
 | `numCapabilities` | Always 64, since an answer must not depend on the cluster |
+| The global generator | Starts as `mkStdGen` of `--seed`, which is 0 by default. `initStdGen` is `newStdGen` |
+| `runPar` | Fails if any task fails or waits for ever, even one that the result does not need |
 | `getProgName` | Always `"Main"` |
 | `isProperSubmapOf` on `IntMap` | Always right. GHC 9.0 sometimes says `False` wrongly |
 """

@@ -49,6 +49,7 @@ simulation_test(simulation_eager_memos SWITCHES +eager,+audit --seeds 72 --shape
 simulation_test(simulation_overflow SWITCHES +overflow --seeds 70 --faults rollbacks)
 simulation_test(simulation_annexes SWITCHES +annexes --seeds 70 --faults rollbacks)
 simulation_test(simulation_streams --seeds 110 --shapes streams)
+simulation_test(simulation_effects --seeds 100 --faults rollbacks-and-any --shapes effects)
 simulation_test(simulation_charts --seeds 80 --shapes charts)
 simulation_test(simulation_costly_cell --seeds 1000 --faults none --shapes "charts hot")
 simulation_test(simulation_minimise --seeds 120 --faults rollbacks-and-any --shapes minimise)

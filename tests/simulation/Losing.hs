@@ -8,10 +8,12 @@ import Control.Parallel.Search (minimise)
 import Control.Parallel.Strategies
 import qualified Control.Parallel.Table as Table
 import Data.Bits
+import Data.IORef
 import Data.List (foldl', transpose)
 import Data.STRef
 import Debug.Trace
 import System.Environment
+import System.Random (randomRIO)
 
 stir :: Int -> Int -> Int
 stir work x = foldl' (\h i -> let y = (h + i) * 0x2545F4914F6CDD1D in y `xor` (y `shiftR` 31)) x [1 .. work]
@@ -43,6 +45,7 @@ main :: IO ()
 main = do
   [kind, count] <- getArgs
   seed <- if kind == "input" then length <$> getContents else pure 0
+  total <- newIORef (0 :: Int)
   let rounds = read count :: Int
       work n = case kind of
         "state" -> inState
@@ -59,6 +62,7 @@ main = do
       play states n = do
         let next = step (work n) states
         print (sum next + more n next)
+        when (kind == "main") $ randomRIO (1, 99) >>= \x -> modifyIORef total (+ x) >> readIORef total >>= print
         when (kind == "chatty") $ putStrLn (replicate 8000 (toEnum (97 + n `mod` 26)))
         when (n `mod` 50 == 0) $ traceM ("round " ++ show n)
         when (n == rounds `div` 2) $ print (sum hoard)

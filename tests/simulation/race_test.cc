@@ -167,7 +167,8 @@ TEST_P(CopysAnswer, IsThatOfOneRunAndSoIsItsLog) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Race, CopysAnswer,
-                         testing::Values("state", "selectors", "search", "table", "error", "loop", "chatty"),
+                         testing::Values("state", "main", "selectors", "search", "table", "error", "loop",
+                                         "chatty"),
                          [](const auto& kind) { return kind.param; });
 
 TEST(Race, TheCopyReadsTheJobsInput) {

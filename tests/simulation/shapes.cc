@@ -174,6 +174,14 @@ constexpr std::array kCharts{
     Line{"charts", "error 18", 8},
 };
 
+constexpr std::array kEffects{
+    Line{"effects", "main 6 3000", 4},   Line{"effects", "futures 64 3000", 4},
+    Line{"effects", "forks 64 3000", 4}, Line{"effects", "mixed 8 3000", 4},
+    Line{"effects", "nested 8 3000", 4}, Line{"effects", "pipeline 8 3000", 4},
+    Line{"effects", "grid 8 3000", 4},   Line{"effects", "twice 8 3000", 4},
+    Line{"effects", "stuck 8 3000", 4},  Line{"effects", "escaped 8 3000", 4},
+};
+
 constexpr std::array kAlikes{
     Line{"alikes", "memos 6000", 8},    Line{"alikes", "types 4000", 8},  Line{"alikes", "makers 6000", 8},
     Line{"alikes", "tries 3000", 8},    Line{"alikes", "arrays 3000", 8}, Line{"alikes", "tables 4000", 8},
@@ -203,6 +211,7 @@ constexpr std::array kGroups{
     Group{"minimise", kSearches}, Group{"streams", kStreams},     Group{"alikes", kAlikes, true},
     Group{"charts", kCharts},     Group{"memos", kMemos, true},   Group{"losses", kLosses},
     Group{"regions", kRegions},   Group{"tables", kTables, true}, Group{"idioms", kIdioms},
+    Group{"effects", kEffects},
 };
 
 Group group_for(std::string_view text) {

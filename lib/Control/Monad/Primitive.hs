@@ -1,4 +1,5 @@
--- | The monads in which mutable vectors work: `ST`, and transformers over it.
-module Control.Monad.Primitive (PrimMonad, PrimState, stToPrim) where
+-- | The monads in which mutable vectors work: `ST`, `IO`, and transformers over them.
+module Control.Monad.Primitive (PrimMonad, PrimState, RealWorld, stToPrim) where
 
+import Lazuli.IO (RealWorld)
 import Lazuli.Primitive

@@ -1,4 +1,4 @@
 -- | Local mutation, which nothing outside can see.
-module Control.Monad.ST (ST, runST) where
+module Control.Monad.ST (ST, runST, RealWorld, stToIO) where
 
 import Lazuli.ST

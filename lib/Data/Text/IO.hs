@@ -5,9 +5,12 @@ module Data.Text.IO
   ) where
 
 import qualified Data.ByteString.Char8 as Bytes
+import Data.Text (pack, unpack)
 import Lazuli.Files (IOMode (..), writeWith)
-import Lazuli.Handle (Handle)
-import Lazuli.Utf8
+import Lazuli.Handle (Handle, reading, writing)
+import Lazuli.IO (Direction (..), isBinary)
+import Lazuli.Utf8 (Text, decoded, encoded)
+import qualified Prelude
 import Prelude hiding
   ( appendFile, getContents, getLine, interact, putStr, putStrLn, readFile, writeFile
   )
@@ -15,9 +18,12 @@ import Prelude hiding
 decoding :: IO Bytes.ByteString -> IO Text
 decoding input = input >>= maybe (fail "the input is not valid UTF-8") return . decoded
 
+ofInput :: IO Bytes.ByteString -> IO Text
+ofInput input = isBinary Reading >>= \binary -> if binary then pack . Bytes.unpack <$> input else decoding input
+
 getContents, getLine :: IO Text
-getContents = decoding Bytes.getContents
-getLine = decoding Bytes.getLine
+getContents = ofInput Bytes.getContents
+getLine = ofInput Bytes.getLine
 
 readFile :: FilePath -> IO Text
 readFile = decoding . Bytes.readFile
@@ -26,16 +32,16 @@ interact :: (Text -> Text) -> IO ()
 interact respond = getContents >>= putStr . respond
 
 putStr, putStrLn :: Text -> IO ()
-putStr = Bytes.putStr . encoded
-putStrLn = Bytes.putStrLn . encoded
+putStr text = isBinary Writing >>= \binary -> if binary then Prelude.putStr (unpack text) else Bytes.putStr (encoded text)
+putStrLn text = putStr text >> putChar '\n'
 
 hGetContents, hGetLine :: Handle -> IO Text
-hGetContents = decoding . Bytes.hGetContents
-hGetLine = decoding . Bytes.hGetLine
+hGetContents = reading getContents
+hGetLine = reading getLine
 
 hPutStr, hPutStrLn :: Handle -> Text -> IO ()
-hPutStr handle = Bytes.hPutStr handle . encoded
-hPutStrLn handle = Bytes.hPutStrLn handle . encoded
+hPutStr handle text = writing (putStr text) (Bytes.hPutStr handle (encoded text)) handle
+hPutStrLn handle text = writing (putStrLn text) (Bytes.hPutStrLn handle (encoded text)) handle
 
 writeFile, appendFile :: FilePath -> Text -> IO ()
 writeFile path = writeWith WriteMode path . putStr

@@ -1,6 +1,6 @@
--- | The mutable form of "Data.Vector", for `ST`.
+-- | The mutable form of "Data.Vector", for `ST` and `IO`.
 module Data.Vector.Mutable
-  ( MVector, STVector, PrimMonad, PrimState
+  ( MVector, STVector, IOVector, PrimMonad, PrimState
     -- * Slices
   , length, null, slice, init, tail, take, drop, splitAt, overlaps
     -- * Making
@@ -18,12 +18,15 @@ module Data.Vector.Mutable
   ) where
 
 import qualified Data.Vector.Generic.Mutable as G
+import Lazuli.IO (RealWorld)
 import Lazuli.Base (Located)
 import Lazuli.Primitive
 import Lazuli.Vector.Boxed
 import Prelude (Bool, Int, Ord)
 
 type STVector = MVector
+
+type IOVector = MVector RealWorld
 
 length :: MVector s a -> Int
 length = G.length

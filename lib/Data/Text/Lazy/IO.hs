@@ -4,9 +4,11 @@ module Data.Text.Lazy.IO (getContents, getLine, readFile, interact, putStr, putS
 import qualified Data.ByteString as Bytes
 import qualified Data.ByteString.Lazy as Lazy
 import qualified Data.Text.IO as Strict
-import Data.Text.Lazy (Text, fromChunks, fromStrict, toChunks)
+import Data.Text.Lazy (Text, fromChunks, fromStrict, pack, toChunks)
 import Lazuli.Files (IOMode (..), writeWith)
+import Lazuli.IO (Direction (..), isBinary)
 import Lazuli.Utf8 (decodedPrefix)
+import qualified Prelude
 import Prelude hiding
   ( appendFile, getContents, getLine, interact, putStr, putStrLn, readFile, writeFile
   )
@@ -20,7 +22,7 @@ decode = fromChunks . go Bytes.empty . Lazy.toChunks
     go _ _ = error "the input is not valid UTF-8"
 
 getContents, getLine :: IO Text
-getContents = decode <$> Lazy.getContents
+getContents = isBinary Reading >>= \binary -> if binary then pack <$> Prelude.getContents else decode <$> Lazy.getContents
 getLine = fromStrict <$> Strict.getLine
 
 readFile :: FilePath -> IO Text

@@ -1,6 +1,6 @@
--- | The mutable form of "Data.Vector.Unboxed", for `ST`.
+-- | The mutable form of "Data.Vector.Unboxed", for `ST` and `IO`.
 module Data.Vector.Unboxed.Mutable
-  ( MVector, STVector, Unbox, PrimMonad, PrimState
+  ( MVector, STVector, IOVector, Unbox, PrimMonad, PrimState
     -- * Slices
   , length, null, slice, init, tail, take, drop, splitAt, overlaps
     -- * Making
@@ -18,6 +18,7 @@ module Data.Vector.Unboxed.Mutable
   ) where
 
 import qualified Data.Vector.Generic.Mutable as G
+import Lazuli.IO (RealWorld)
 import Lazuli.Base (Located)
 import Lazuli.Primitive
 import Lazuli.Vector.Unbox (Unbox)
@@ -25,6 +26,8 @@ import Lazuli.Vector.Unboxed
 import Prelude (Bool, Int, Ord)
 
 type STVector = MVector
+
+type IOVector = MVector RealWorld
 
 length :: Unbox a => MVector s a -> Int
 length = G.length

@@ -1,3 +1,3 @@
 import System.IO.Unsafe (unsafePerformIO)
 main :: IO ()
-main = return ()
+main = print (unsafePerformIO getLine)

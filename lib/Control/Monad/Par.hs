@@ -1,0 +1,6 @@
+-- | Tasks that talk through variables which are written once: see [the guide](par.md).
+module Control.Monad.Par (module Control.Monad.Par.Scheds.Trace, module Control.Monad.Par.Combinator, NFData) where
+
+import Control.DeepSeq (NFData)
+import Control.Monad.Par.Combinator
+import Control.Monad.Par.Scheds.Trace

@@ -1,0 +1,159 @@
+{-# LANGUAGE BangPatterns #-}
+{-# LANGUAGE ExistentialQuantification #-}
+{-# LANGUAGE RankNTypes #-}
+
+-- | The monad Par, over sparks. journal/par.md has the reasons.
+--
+-- A task is a lazy 'Trace' of its effects. Evaluating it to its next effect is pure, so it is sparked, and may be lent,
+-- lost or repeated. Only the effects need order. One loop applies them, to the state of a runST, in an order that
+-- depends on the program alone. So it alone fills an IVar, and it never sees a task twice.
+--
+-- A spawned task that only spawns and waits for its own children needs no loop: 'alone' runs it all within its spark.
+module Lazuli.Par (Par, IVar, runPar, fork, new, newFull_, get, put_, spawn_) where
+
+import Control.DeepSeq (NFData (..), rwhnf)
+import Control.Monad (ap, liftM)
+import Control.Parallel (par, pseq)
+import Data.STRef
+import Lazuli.Prim (constructorIndex)
+import Lazuli.ST
+
+newtype Par a = Par (forall r. (a -> Trace r) -> Trace r)
+
+data Trace r
+  = Done r
+  | Fork (Trace ()) (Trace r)
+  | forall a. New (Contents a) (IVar a -> Trace r)
+  | forall a. Get (IVar a) (a -> Trace r)
+  | forall a. Put (IVar a) a (Trace r)
+  | forall a. Spawn (Par a) (IVar a -> Trace r)
+
+-- | The key of a cell that one evaluation of one runPar has made. No other has that key: see Note [Cells].
+data Owner = Owner !(Cell ())
+
+instance Eq Owner where
+  Owner a == Owner b = constructorIndex a == constructorIndex b
+
+data IVar a
+  = Variable !Owner !(STRef RealWorld (Contents a))
+  | -- | Of a task that 'alone' has spawned, and is known by its place among those. Nothing if it needs the loop.
+    Future !Owner [Int] (Maybe a)
+
+-- | The latest of the tasks that wait comes first.
+data Contents a = Full a | Empty [a -> Trace ()]
+
+instance Eq (IVar a) where
+  Variable _ a == Variable _ b = a == b
+  Future _ a _ == Future _ b _ = a == b
+  _ == _ = False
+
+instance NFData (IVar a) where
+  rnf = rwhnf
+
+instance Functor Par where
+  fmap = liftM
+
+instance Applicative Par where
+  pure x = Par (\rest -> rest x)
+  (<*>) = ap
+
+instance Monad Par where
+  {-# INLINE (>>=) #-}
+  Par m >>= f = Par (\rest -> m (\x -> before (f x) rest))
+
+before :: Par a -> (a -> Trace r) -> Trace r
+{-# INLINE before #-}
+before (Par m) = m
+
+fork :: Par () -> Par ()
+fork task = Par (\rest -> Fork (before task Done) (rest ()))
+
+new :: Par (IVar a)
+new = Par (New (Empty []))
+
+newFull_ :: a -> Par (IVar a)
+newFull_ x = Par (\rest -> x `pseq` New (Full x) rest)
+
+get :: IVar a -> Par a
+get v = Par (\rest -> v `pseq` Get v rest)
+
+put_ :: IVar a -> a -> Par ()
+put_ v x = Par (\rest -> x `pseq` v `pseq` Put v x (rest ()))
+
+spawn_ :: Par a -> Par (IVar a)
+spawn_ task = Par (Spawn task)
+
+-- | The task's result, once all that it has spawned have ended. Nothing if any has another effect.
+alone :: Owner -> [Int] -> Par a -> Maybe a
+alone owner place task = go (0 :: Int) [] (before task Done)
+  where
+    go !count children trace = case trace of
+      Spawn child rest ->
+        let result = alone owner (count : place) child
+         in result `par` go (count + 1) (Child result : children) (rest (Future owner (count : place) result))
+      Get (Future other _ result) rest | other == owner -> result >>= \x -> go count children (rest x)
+      Done x | x `pseq` all hasEnded (reverse children) -> Just x
+      _ -> Nothing
+    hasEnded (Child result) = not (null result)
+
+data Child = forall a. Child (Maybe a)
+
+-- | The tasks that are ready, latest first, and how many wait for an IVar.
+--
+-- A round takes each of its tasks as far as its next effect. They are all sparks by then, so they run side by side.
+-- A task that has forked may have more to fork, so the rounds of such tasks come before that of their children.
+data Agenda = Agenda {parents :: [Trace ()], others :: [Trace ()], waiting :: !Int}
+
+runPar :: Par a -> a
+{-# NOINLINE runPar #-}
+runPar root = runST (action (perform (schedule root)))
+
+schedule :: Par a -> ST RealWorld a
+schedule root = do
+  STRef _ cell <- newSTRef ()
+  let !owner = Owner cell
+  answer <- newSTRef (Empty [])
+  -- The root's result is not evaluated, so this is no put_.
+  rounds owner (Agenda [] [before root (\x -> Put (Variable owner answer) x (Done ()))] 0)
+  contents <- readSTRef answer
+  case contents of
+    Full x -> pure x
+    Empty _ -> unanswered
+
+rounds :: Owner -> Agenda -> ST RealWorld ()
+rounds owner agenda = case agenda of
+  Agenda [] [] 0 -> pure ()
+  Agenda [] [] _ -> unanswered
+  Agenda [] tasks _ -> turns False (reverse tasks) agenda {others = []}
+  Agenda tasks _ _ -> turns True (reverse tasks) agenda {parents = []}
+  where
+    turns _ [] !left = rounds owner left
+    turns isParent (task : later) !left = case task of
+      Done () -> turns isParent later left
+      New contents rest -> newSTRef contents >>= \ref -> turns isParent (rest (Variable owner ref) : later) left
+      Fork child rest -> child `par` goOn True rest left {others = child : others left}
+      Spawn child rest -> do
+        ref@(STRef number _) <- newSTRef (Empty [])
+        let v = Variable owner ref
+            finish x = before (put_ v x) Done
+        turns isParent (Fork (maybe (before child finish) finish (alone owner [number] child)) (rest v) : later) left
+      Get (Future other _ (Just x)) rest | other == owner -> goOn isParent (rest x) left
+      Get (Variable other ref) rest | other == owner -> readSTRef ref >>= \contents -> case contents of
+        Full x -> goOn isParent (rest x) left
+        Empty tasks -> writeSTRef ref (Empty (rest : tasks)) >> turns isParent later left {waiting = waiting left + 1}
+      Put (Variable other ref) x rest | other == owner -> readSTRef ref >>= \contents -> case contents of
+        Full _ -> secondPut
+        Empty tasks -> writeSTRef ref (Full x) >> (goOn isParent rest $! foldr (wake x) left tasks)
+      Put (Future other _ _) _ _ | other == owner -> secondPut
+      _ -> fail "runPar: an IVar is used outside the runPar that made it"
+      where
+        -- What would be evaluated next is not worth a spark.
+        goOn hasForked rest (Agenda first second count)
+          | null later && null first && (hasForked || null second) = turns hasForked [rest] (Agenda first second count)
+          | hasForked = rest `par` turns isParent later (Agenda (rest : first) second count)
+          | otherwise = rest `par` turns isParent later (Agenda first (rest : second) count)
+    wake x rest (Agenda first second count) = let task = rest x in task `par` Agenda first (task : second) (count - 1)
+
+unanswered, secondPut :: ST s a
+unanswered = fail "runPar: a get waits for an IVar that nothing puts"
+secondPut = fail "runPar: multiple put to one IVar"

@@ -1,0 +1,4 @@
+import Control.Monad.Par
+
+main :: IO ()
+main = print (runPar (spawn (get (runPar (spawn (spawnP True) >>= get))) >>= get))

@@ -1,3 +1,0 @@
-import Data.IORef
-main :: IO ()
-main = return ()

@@ -1,3 +1,0 @@
-import System.Random
-main :: IO ()
-main = newStdGen >>= print

@@ -1,3 +1,0 @@
-type family F a
-main :: IO ()
-main = return ()
