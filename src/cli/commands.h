@@ -78,6 +78,7 @@ struct ProgramOptions {
   std::vector<std::string> files;
   std::vector<std::string> data;
   std::vector<std::string> kernels;
+  int64_t seed = 0;
   std::vector<std::pair<std::string, std::string>> renamed_files;  // Names, with their paths.
 };
 

@@ -40,6 +40,7 @@ code::CompileResult compile(const store::Program& program, const EvalOptions& op
                                                                                           source.text()};
   }
   for (const store::Kernel& kernel : program.kernels()) request.kernels[kernel.name()] = kernel.module();
+  request.seed = program.seed();
   return code::compile(request);
 }
 

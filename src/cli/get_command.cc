@@ -108,7 +108,7 @@ void get_job(store::Client& client, const Hash& id, const fs::path& folder) {
                         const store::Files& /*files*/) { lines += line_of(row.arguments()); });
     files.rows = delivery.add("rows", lines);
   }
-  delivery.append(kScript, run_script(id, job, files));
+  delivery.append(kScript, run_script(id, job, files, program.seed()));
   delivery.finish(kScript);
   tell("{} runs the job again.\n", (folder / kScript).string());
 }

@@ -3,7 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/format.h"
-#include "cli/sources.h"
+#include "cli/push_folder.h"
 #include "cli/streams.h"
 #include "packages/library_names.h"
 #include "store/client.h"
@@ -19,13 +19,16 @@ struct ModuleOptions {
   std::string module;
   bool json = false;
   bool retires = false;
+  bool skips = false;
 };
 
 void push(const ModuleOptions& options) {
   store::Client client(options.cluster.load());
   const PushedFiles files = gather_push(options.file, options.extensions);
   for (const store::ModuleVersion& pushed :
-       client.push(files.modules, options.user, files.is_folder, files.cabal))
+       files.is_folder ? push_folder(client, files, options.user,
+                                     options.skips ? Unsupported::kSkip : Unsupported::kRefuse)
+                       : client.push(files.modules, options.user, /*is_whole_package=*/false, files.cabal))
     print(fmt::format("{}={}\n", pushed.module(), pushed.version()));
 }
 
@@ -71,6 +74,8 @@ void add_module_commands(CLI::App& app) {
       ->check(CLI::ExistingPath);
   pushing.parser.add_option("--user", pushing.options->user, "With the cluster key: whose module it is")
       ->type_name("NAME");
+  pushing.parser.add_flag("--skip-unsupported", pushing.options->skips,
+                          "Publish those of the folder's modules that compile, and list the others");
   add_extension_option(pushing.parser, pushing.options->extensions);
   pushing.options->cluster.add_to(pushing.parser);
 

@@ -78,6 +78,14 @@ void ProgramOptions::add_to(CLI::App& parser) {
       .add_option("--kernel", kernels, "Attach a WebAssembly program, which Control.Kernel can run as NAME")
       ->type_name("NAME=FILE")
       ->allow_extra_args(false);
+  const auto read_seed = [this](const std::string& text) {
+    if (!absl::SimpleAtoi(text, &seed))
+      throw CLI::ValidationError("--seed", "it must be a whole number that fits an Int");
+  };
+  parser
+      .add_option_function<std::string>("--seed", read_seed,
+                                        "The seed of the global random generator. The default is 0")
+      ->type_name("N");
 }
 
 std::map<std::string, std::shared_ptr<InputFile>> ProgramOptions::open_files() const {
@@ -114,6 +122,7 @@ syntax::Lookup ProgramOptions::lookup() const {
 store::Program ProgramOptions::gather() const {
   store::Program program = gather_program(file, lookup());
   add_kernels(program, kernels);
+  program.set_seed(seed);
   return program;
 }
 

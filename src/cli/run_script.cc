@@ -58,7 +58,7 @@ std::string script_path(const fs::path& name) { return "\"$here\"/" + shell_word
 
 }  // namespace
 
-std::string run_script(const Hash& id, const store::JobRecord& job, const JobFiles& files) {
+std::string run_script(const Hash& id, const store::JobRecord& job, const JobFiles& files, int64_t seed) {
   std::string command = "lazuli run" + options_of(job);
   const auto attach = [&](const std::string& known_as, const fs::path& name) {
     command += fmt::format(" --file-as {} {}", name_word(known_as), script_path(name));
@@ -81,6 +81,7 @@ std::string run_script(const Hash& id, const store::JobRecord& job, const JobFil
   for (const store::Feed& feed : job.feeds()) attach_data(feed.name(), source_text(feed));
   for (const auto& [name, path] : files.kernels)
     command += fmt::format(" {}{}", shell_word("--kernel=" + name + "="), script_path(path));
+  if (seed != 0) command += fmt::format(" --seed={}", seed);
   if (job.has_rows()) command += " --each " + script_path(files.rows);
   command += R"( "$@" )" + script_path(files.main);
   if (!job.arguments().empty()) command += " --";

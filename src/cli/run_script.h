@@ -22,6 +22,6 @@ struct JobFiles {
 };
 
 // It attaches each file under the name that the program knows, wherever it had to be written.
-std::string run_script(const Hash& id, const store::JobRecord& job, const JobFiles& files);
+std::string run_script(const Hash& id, const store::JobRecord& job, const JobFiles& files, int64_t seed);
 
 }  // namespace lazuli::cli

@@ -71,6 +71,11 @@ PushedFiles gather_push(const std::filesystem::path& path, const std::vector<std
     return files.is_folder ? syntax::read_package(path, extensions) : syntax::read_alone(path, extensions);
   });
   files.modules = to_program(std::move(package.modules));
+  for (auto& [name, error] : package.unread) {
+    const syntax::CabalLibrary& library = package.library;
+    const bool is_hidden = !library.package.empty() && std::ranges::count(library.exposed, name) == 0;
+    files.unread[is_hidden ? library.package + ":" + name : name] = std::move(error);
+  }
   files.cabal.set_name(package.library.package);
   files.cabal.set_version(package.library.version);
   for (const syntax::CabalBound& bound : package.library.bounds) {

@@ -18,6 +18,8 @@ struct PushedFiles {
   store::Program modules;
   packages::CabalFile cabal;
   bool is_folder = false;
+  std::map<std::string, std::string>
+      unread;  // The errors of a folder's other modules, by their pushed names.
 };
 
 // Of a file or a folder.

@@ -39,6 +39,7 @@ code::CompileRequest request_for(const store::Program& program) {
     request.modules.emplace(source.module(), code::SourceFile{source.file_name(), source.text()});
   }
   for (const store::Kernel& kernel : program.kernels()) request.kernels[kernel.name()] = kernel.module();
+  request.seed = program.seed();
   return request;
 }
 

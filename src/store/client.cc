@@ -252,6 +252,10 @@ std::vector<ModuleVersion> Client::push(const Program& package, const std::strin
   return impl_->run(impl_->session().push(package, user, is_whole_package, cabal));
 }
 
+void Client::check_push(const Program& package, const std::string& user, const packages::CabalFile& cabal) {
+  impl_->run(impl_->session().push(package, user, /*is_whole_package=*/true, cabal, /*only_checks=*/true));
+}
+
 Program Client::resolve(const Program& program, const Versions& pins) {
   return impl_->run(impl_->session().resolve(program, pins));
 }

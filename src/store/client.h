@@ -138,6 +138,8 @@ class Client {
   // is as in Submission.
   std::vector<ModuleVersion> push(const Program& package, const std::string& user = {},
                                   bool is_whole_package = false, const packages::CabalFile& cabal = {});
+  // Throws what a push of this whole package would, as far as its sources show. It publishes nothing.
+  void check_push(const Program& package, const std::string& user, const packages::CabalFile& cabal);
   // The program, with the pushed modules that it needs appended.
   Program resolve(const Program& program, const Versions& pins = {});
   // Version 0 is the newest.

@@ -63,6 +63,17 @@ Hash with_kernels(const Hash& plain, const Program& program) {
 }
 
 // Likewise.
+Hash with_seed(const Hash& plain, const Program& program) {
+  if (program.seed() == 0) return plain;
+  ByteWriter out;
+  out.word(UINT64_MAX);
+  out.word(UINT64_MAX - 2);
+  out.hash(plain);
+  out.word(static_cast<uint64_t>(program.seed()));
+  return Hash::of(out.view());
+}
+
+// Likewise.
 Hash with_feeds(const Hash& plain, const Commit& commit) {
   if (commit.feeds().empty()) return plain;
   ByteWriter out;
@@ -114,7 +125,7 @@ Hash program_hash(const Program& program) {
     out.sized(source.file_name());
     out.sized(source.text());
   }
-  return with_kernels(Hash::of(out.view()), program);
+  return with_seed(with_kernels(Hash::of(out.view()), program), program);
 }
 
 Hash job_id(std::string_view user, const Commit& commit) {
@@ -151,7 +162,8 @@ Hash content_of(std::string_view user, const Commit& commit) {
     out.sized(data.name());
     out.varint(data.version());
   }
-  return with_feeds(with_kernels(Hash::of(out.view()), commit.program()), commit);
+  return with_feeds(with_seed(with_kernels(Hash::of(out.view()), commit.program()), commit.program()),
+                    commit);
 }
 
 void check_limits(const Program& program) {

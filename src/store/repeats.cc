@@ -71,7 +71,7 @@ bool has_same_own_code(const Program& job, const Commit& repeat) {
   };
   return job.sources(0).text() == repeat.program().sources(0).text() &&
          std::ranges::equal(job.kernels(), repeat.program().kernels(), is_same_kernel) &&
-         std::ranges::all_of(job.sources(), is_kept) &&
+         job.seed() == repeat.program().seed() && std::ranges::all_of(job.sources(), is_kept) &&
          std::ranges::none_of(repeat.program().sources(), hides_the_library) &&
          std::ranges::all_of(repeat.pins(), is_used);
 }

@@ -50,7 +50,7 @@ class Session : public net::Process {
   Task<JobList> list(JobFilter filter = {});
   Task<JobStatus> cancel(Hash job);
   Task<std::vector<ModuleVersion>> push(Program package, std::string user, bool is_whole_package = false,
-                                        packages::CabalFile cabal = {});
+                                        packages::CabalFile cabal = {}, bool only_checks = false);
   Task<Program> resolve(Program program, Versions pins);
   Task<DataVersion> put(NewData data);
   Task<DataVersion> find_data(std::string name, uint64_t version, std::string user, std::string owner = {});

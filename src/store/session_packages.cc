@@ -97,7 +97,7 @@ Task<> Session::complete(Push& push) {
 }
 
 Task<std::vector<ModuleVersion>> Session::push(Program package, std::string user, bool is_whole_package,
-                                               packages::CabalFile cabal) {
+                                               packages::CabalFile cabal, bool only_checks) {
   check_limits(package);
   const Source& first = package.sources(0);
   const bool is_one_file = !is_whole_package && package.sources_size() == 1 &&
@@ -107,6 +107,7 @@ Task<std::vector<ModuleVersion>> Session::push(Program package, std::string user
     Push& push = *request.mutable_push();
     *push.mutable_sources() = package.sources();
     push.set_user(user);
+    push.set_only_checks(only_checks);
     push.set_is_whole_package(is_whole_package);
     *push.mutable_cabal() = cabal;
     if (is_one_file) co_await complete(push);
@@ -125,7 +126,7 @@ Task<std::vector<ModuleVersion>> Session::push(Program package, std::string user
     std::vector published(reply.modules().begin(), reply.modules().end());
     if (is_one_file)
       std::erase_if(published, [&](const ModuleVersion& one) { return one.module() != first.module(); });
-    if (!published.empty()) co_return published;
+    if (!published.empty() || only_checks) co_return published;
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "store/services/manifests.h"
 #include "syntax/imports.h"
+#include "syntax/packages.h"
 
 namespace lazuli::store {
 namespace {
@@ -107,8 +108,10 @@ Task<Reply> ModuleService::list(const std::string& name) {
   if (is_seal(name) || (!name.empty() && listed.empty())) reject("no module {} has been pushed", name);
   Reply reply;
   for (const Record& summary : listed) {
-    const ModuleVersion version = records_.load(summary).version();
-    if (!is_seal(version.module())) *reply.add_modules() = version;
+    const ModuleRecord module = records_.load(summary);
+    // A skipped version is listed under its own name, which it holds like any other.
+    const bool is_skipped = name.empty() && syntax::reason_for_skipping(module.source().text());
+    if (!is_seal(module.version().module()) && !is_skipped) *reply.add_modules() = module.version();
   }
   std::ranges::sort(*reply.mutable_modules(), {},
                     [](const ModuleVersion& one) { return std::pair(one.module(), one.version()); });

@@ -7,6 +7,7 @@
 #include "packages/library_names.h"
 #include "store/services/user_records.h"
 #include "store/services/version_floor.h"
+#include "syntax/packages.h"
 
 namespace lazuli::store {
 namespace {
@@ -107,6 +108,7 @@ Program with_importer_of_all(const Program& program, const Push& package) {
   importer.set_module("Main");
   importer.set_file_name("<package>");
   for (const Source& source : package.sources()) {
+    if (syntax::reason_for_skipping(source.text())) continue;
     std::string name = source.module();
     // A hidden module can be imported only by a text that names its package.
     if (const size_t colon = name.find(':'); colon != std::string::npos) {
@@ -266,6 +268,7 @@ Task<bool> PushService::conclude(const ModuleRecord& module, std::string content
 
 Task<Reply> PushService::push(const net::Identity& identity, Asker asker, const Push& request) {
   const Program program = co_await check(asker, request);
+  if (request.only_checks()) co_return Reply();
   // The check may have taken minutes.
   co_await require_admitted(quorum_, identity);
   // A package that is refused for one name takes none of the others.
