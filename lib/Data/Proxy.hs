@@ -1,5 +1,5 @@
 -- | A value that stands for a type.
-module Data.Proxy (Proxy (..)) where
+module Data.Proxy (Proxy (..), asProxyTypeOf) where
 
 import Control.DeepSeq (NFData (..))
 import Data.Ix (Ix (..))
@@ -62,3 +62,6 @@ instance MonadPlus Proxy
 
 instance NFData (Proxy a) where
   rnf Proxy = ()
+
+asProxyTypeOf :: a -> proxy a -> a
+asProxyTypeOf = const

@@ -1,16 +1,59 @@
 {-# LANGUAGE MagicHash, PatternSynonyms #-}
 
--- | The functions on lists that only this module has, hints for GHC, which do nothing, and shifts of unboxed words.
+-- | `IsList`, the functions on lists that only this module has, hints for GHC, which do nothing, and shifts of unboxed words.
 module GHC.Exts
-  ( sortWith, groupWith, the, build, inline, IsString (..)
+  ( sortWith, groupWith, the, build, inline, IsString (..), IsList (..), Down (..), Constraint
   , Int (I#), Word (W#), uncheckedShiftL#, uncheckedShiftRL#
   ) where
 
 import Data.Bits (unsafeShiftL, unsafeShiftR)
 import Data.Function (on)
+import qualified Data.IntMap as IntMap
+import qualified Data.IntSet as IntSet
+import Data.Kind (Constraint)
 import Data.List (groupBy, sortBy)
-import Data.Ord (comparing)
+import qualified Data.List.NonEmpty as NonEmpty
+import qualified Data.Map as Map
+import Data.Ord (Down (..), comparing)
+import qualified Data.Set as Set
 import Data.String (IsString (..))
+
+class IsList l where
+  type Item l
+  fromList :: [Item l] -> l
+  fromListN :: Int -> [Item l] -> l
+  toList :: l -> [Item l]
+  fromListN _ = fromList
+
+instance IsList [a] where
+  type Item [a] = a
+  fromList = id
+  toList = id
+
+instance IsList (NonEmpty.NonEmpty a) where
+  type Item (NonEmpty.NonEmpty a) = a
+  fromList = NonEmpty.fromList
+  toList = NonEmpty.toList
+
+instance Ord a => IsList (Set.Set a) where
+  type Item (Set.Set a) = a
+  fromList = Set.fromList
+  toList = Set.toList
+
+instance Ord k => IsList (Map.Map k a) where
+  type Item (Map.Map k a) = (k, a)
+  fromList = Map.fromList
+  toList = Map.toList
+
+instance IsList IntSet.IntSet where
+  type Item IntSet.IntSet = Int
+  fromList = IntSet.fromList
+  toList = IntSet.toList
+
+instance IsList (IntMap.IntMap a) where
+  type Item (IntMap.IntMap a) = (Int, a)
+  fromList = IntMap.fromList
+  toList = IntMap.toList
 
 sortWith :: Ord b => (a -> b) -> [a] -> [a]
 sortWith key = sortBy (comparing key)

@@ -1,6 +1,9 @@
 -- | A constraint that always holds.
-module GHC.Stack (HasCallStack) where
+module GHC.Stack (HasCallStack, withFrozenCallStack) where
 
 class HasCallStack
 
 instance HasCallStack
+
+withFrozenCallStack :: HasCallStack => (HasCallStack => a) -> a
+withFrozenCallStack x = x

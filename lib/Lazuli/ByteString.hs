@@ -59,31 +59,32 @@ chunksFrom :: (Int -> Bytes) -> Int -> [ByteString]
 chunksFrom chunk number = case chunk number of
   bytes -> if bytesLength bytes == 0 then [] else whole bytes : chunksFrom chunk (number + 1)
 
-rawContents :: IO ByteString
-rawContents = inputPieces >>= \pieces -> pure $! concatenate pieces
+rawContents :: Source -> IO ByteString
+rawContents source = inputPieces source >>= \pieces -> pure $! concatenate pieces
 
 -- | The rest of the input, which is read only as far as it is demanded.
-inputPieces :: IO [ByteString]
-inputPieces = action $ \token input state -> case input of
+inputPieces :: Source -> IO [ByteString]
+inputPieces source = action $ \token input state -> case input of
   Taken -> taken
-  _ -> Outcome token Taken state $ atNextByte token input $ \number bytes at ->
-    restOf bytes at : if bytesLength bytes == 0 then [] else chunksFrom inputChunk (number + 1)
+  _ -> Outcome token Taken state $ atNextByte source token input $ \number bytes at ->
+    restOf bytes at : if bytesLength bytes == 0 then [] else chunksFrom source (number + 1)
 
 restOf :: Bytes -> Int -> ByteString
 restOf bytes at = Slice bytes at (bytesLength bytes - at)
 
-rawLine :: IO ByteString
-rawLine = action $ \token input state ->
+rawLine :: Source -> IO ByteString
+{-# INLINE rawLine #-}
+rawLine source = action $ \token input state ->
   let search pieces !number !bytes !from !at
         | at < bytesLength bytes && indexByte bytes at /= 10 = search pieces number bytes from (at + 1)
         | at < bytesLength bytes = finish (Undecoded number bytes (at + 1))
-        | bytesLength bytes > 0 = search (piece : pieces) (number + 1) (inputChunk (number + 1)) 0 0
+        | bytesLength bytes > 0 = search (piece : pieces) (number + 1) (source (number + 1)) 0 0
         | null pieces = error "Data.ByteString.getLine: end of file"
         | otherwise = finish (Undecoded number bytes at)
         where
           piece = Slice bytes from (at - from)
           finish rest = Outcome token rest state $! concatenate (reverse (piece : pieces))
-   in atNextByte token input (\number bytes at -> search [] number bytes at at)
+   in atNextByte source token input (\number bytes at -> search [] number bytes at at)
 
 rawFile :: FilePath -> IO ByteString
 rawFile path = fileChunks path >>= \first -> pure $! wholeFile first

@@ -16,7 +16,7 @@ import Lazuli.Text
 -- | The word is five ASCII characters that differ from one opening to the next.
 data File = File !Int FilePath
 
-data IOMode = WriteMode | AppendMode
+data IOMode = ReadMode | WriteMode | AppendMode
 
 -- | Eight bytes: the mark, the letter, the file's word, and the last.
 command :: Char -> Int -> Int -> IO ()
@@ -33,8 +33,8 @@ open path mode = nextNumber >>= \number -> case fileNumber (packPath path) of
     let digit place = shiftLeft (48 + andInt (shiftRight number (6 * place)) 63) (8 * place)
         !name = digit 0 + digit 1 + digit 2 + digit 3 + digit 4
         letter = case mode of
-          WriteMode -> 'w'
           AppendMode -> 'a'
+          _ -> 'w'
      in command letter name 0 >> writingAs False (putStr path) >> output (emitAscii mark) >> pure (File name path)
   _ -> stop (error (path ++ " is attached to the job, and cannot be written"))
 

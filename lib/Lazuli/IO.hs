@@ -12,6 +12,7 @@ module Lazuli.IO
   , putChar, putStr, putStrLn, print
   , getArgs, getChar, getLine, getContents, interact, readIO, readLn, isEOF, readFile
   , Input (..), Outcome (..), action, output, stop, taken, atNextByte, fileChunks, nextNumber
+  , Source, charFrom, lineFrom, contentsFrom, isEndOf, swapInput
   , RealWorld, onState, Direction (..), isBinary, setBinary
   ) where
 
@@ -36,6 +37,9 @@ data RealWorld
 
 -- | 'Undecoded' is a place in a numbered chunk. The input stays bytes until it is read, as text or as bytes.
 data Input = Untouched | Undecoded !Int !Bytes !Int | Taken
+
+-- | Gives a chunk by its number: of the input, or of a file.
+type Source = Int -> Bytes
 
 type FilePath = String
 
@@ -194,56 +198,73 @@ firstChunk token = andInt token 0x3fffffff
 nextNumber :: IO Int
 nextNumber = action (\token input state -> Outcome (token + 0x100000000) input state (shiftRight token 32))
 
-unread :: Int -> Input -> String
+unread :: Source -> Int -> Input -> String
 {-# NOINLINE unread #-}
-unread token input | hasBinary Reading token = atNextByte token input bytewise
+unread source token input | hasBinary Reading token = atNextByte source token input bytewise
   where
     bytewise number bytes at
       | bytesLength bytes == 0 = []
-      | otherwise = unsafeChr (indexByte bytes at) : atNextByte token (Undecoded number bytes (at + 1)) bytewise
-unread token Untouched = decodeChunks inputChunk (firstChunk token)
-unread _ (Undecoded number bytes at) = decodeFrom inputChunk number bytes at
-unread _ Taken = taken
+      | otherwise = unsafeChr (indexByte bytes at) : atNextByte source token (Undecoded number bytes (at + 1)) bytewise
+unread source token Untouched = decodeChunks source (firstChunk token)
+unread source _ (Undecoded number bytes at) = decodeFrom source number bytes at
+unread _ _ Taken = taken
 
 taken :: a
 {-# NOINLINE taken #-}
-taken = error "standard input has already been taken by getContents"
+taken = error "standard input has already been taken by getContents, or a file by hGetContents or hClose"
 
 -- | Gives the function the place of the next byte. Its chunk is empty if there is none.
-atNextByte :: Int -> Input -> (Int -> Bytes -> Int -> r) -> r
+atNextByte :: Source -> Int -> Input -> (Int -> Bytes -> Int -> r) -> r
 {-# INLINE atNextByte #-}
-atNextByte token input found = case input of
+atNextByte source token input found = case input of
   Undecoded number bytes at
     | at < bytesLength bytes || bytesLength bytes == 0 -> found number bytes at
     | otherwise -> start (number + 1)
   Untouched -> start (firstChunk token)
   Taken -> taken
   where
-    start number = let !bytes = inputChunk number in found number bytes 0
+    start number = let !bytes = source number in found number bytes 0
 
-nextChar :: Int -> Int -> Bytes -> Int -> (Char -> Int -> Bytes -> Int -> r) -> r
+nextChar :: Source -> Int -> Int -> Bytes -> Int -> (Char -> Int -> Bytes -> Int -> r) -> r
 {-# INLINE nextChar #-}
-nextChar token number bytes at found
+nextChar source token number bytes at found
   | indexByte bytes at < 128 || hasBinary Reading token = found (unsafeChr (indexByte bytes at)) number bytes (at + 1)
-  | otherwise = inputChar inputChunk number bytes at found
+  | otherwise = inputChar source number bytes at found
 
-getContents :: IO String
-getContents = action $ \token input state -> case input of
-  Taken -> taken
-  _ -> Outcome token Taken state (unread token input)
+-- | Puts a file's place where the actions find that of the input, and gives what was there.
+swapInput :: Input -> IO Input
+swapInput other = action (\token input state -> Outcome token other state input)
+
+getContents, getLine :: IO String
+getContents = contentsFrom inputChunk
+getLine = lineFrom inputChunk
 
 getChar :: IO Char
-getChar = action $ \token input state -> atNextByte token input $ \number bytes at ->
+getChar = charFrom inputChunk
+
+isEOF :: IO Bool
+isEOF = isEndOf inputChunk
+
+contentsFrom :: Source -> IO String
+{-# INLINE contentsFrom #-}
+contentsFrom source = action $ \token input state -> case input of
+  Taken -> taken
+  _ -> Outcome token Taken state (unread source token input)
+
+charFrom :: Source -> IO Char
+{-# INLINE charFrom #-}
+charFrom source = action $ \token input state -> atNextByte source token input $ \number bytes at ->
   if bytesLength bytes == 0
     then error "Prelude.getChar: end of file"
-    else nextChar token number bytes at (\ !c n current end -> Outcome token (Undecoded n current end) state c)
+    else nextChar source token number bytes at (\ !c n current end -> Outcome token (Undecoded n current end) state c)
 
-getLine :: IO String
-getLine = action $ \token input state ->
-  let collect line place = atNextByte token place $ \number bytes at ->
+lineFrom :: Source -> IO String
+{-# INLINE lineFrom #-}
+lineFrom source = action $ \token input state ->
+  let collect line place = atNextByte source token place $ \number bytes at ->
         if bytesLength bytes == 0
           then if null line then error "Prelude.getLine: end of file" else finish line (Undecoded number bytes at)
-          else nextChar token number bytes at $ \ !c n current end ->
+          else nextChar source token number bytes at $ \ !c n current end ->
             if c == '\n' then finish line (Undecoded n current end) else collect (c : line) (Undecoded n current end)
       finish line place = Outcome token place state (reverse line)
    in collect [] input
@@ -257,8 +278,9 @@ readIO text = either (\problem -> fail ("Prelude.readIO: " ++ problem)) pure (pa
 readLn :: Read a => IO a
 readLn = getLine >>= readIO
 
-isEOF :: IO Bool
-isEOF = action $ \token input state -> atNextByte token input $ \number bytes at ->
+isEndOf :: Source -> IO Bool
+{-# INLINE isEndOf #-}
+isEndOf source = action $ \token input state -> atNextByte source token input $ \number bytes at ->
   let !ended = bytesLength bytes == 0 in Outcome token (Undecoded number bytes at) state ended
 
 -- | The number of an attached file's first chunk. As with 'firstChunk', it is no constant.

@@ -6,7 +6,7 @@ module System.IO
     -- * Input
   , getChar, getLine, getContents, interact, readIO, readLn, isEOF, readFile
   , hGetChar, hGetLine, hGetContents, hIsEOF
-    -- * Files of the result
+    -- * Files
   , IOMode (..), writeFile, appendFile, openFile, withFile, openBinaryFile, withBinaryFile
     -- * Settings
   , BufferMode (..), hSetBuffering, hFlush, hClose, hSetEcho, TextEncoding, utf8, char8, hSetEncoding, hSetBinaryMode
@@ -15,8 +15,9 @@ module System.IO
 import Data.IORef
 import Lazuli.Files (IOMode (..), close, open)
 import Lazuli.Handle
-import Lazuli.IO (Direction (..), isEOF, output, setBinary)
+import Lazuli.IO
 import Lazuli.Log
+import Lazuli.Prim (fileChunk, inputChunk)
 
 data BufferMode = NoBuffering | LineBuffering | BlockBuffering (Maybe Int)
   deriving (Eq, Ord, Show, Read)
@@ -28,7 +29,7 @@ instance Show TextEncoding where
   show Char8 = "ISO-8859-1"
 
 stdin, stdout, stderr :: Handle
-stdin = Stdin
+stdin = Stdin inputChunk
 stdout = Stdout
 stderr = Stderr
 
@@ -43,14 +44,14 @@ hPrint :: Show a => Handle -> a -> IO ()
 hPrint handle x = hPutStrLn handle (show x)
 
 hGetChar :: Handle -> IO Char
-hGetChar = reading getChar
+hGetChar = reading charFrom
 
 hGetLine, hGetContents :: Handle -> IO String
-hGetLine = reading getLine
-hGetContents = reading getContents
+hGetLine = reading lineFrom
+hGetContents = reading contentsFrom
 
 hIsEOF :: Handle -> IO Bool
-hIsEOF = reading isEOF
+hIsEOF = reading isEndOf
 
 hSetBuffering :: Handle -> BufferMode -> IO ()
 hSetBuffering _ _ = pure ()
@@ -58,11 +59,15 @@ hSetBuffering _ _ = pure ()
 hFlush, hClose :: Handle -> IO ()
 hFlush _ = pure ()
 hClose (Written file _) = close file
+hClose (Attached _ place _) = writeIORef place Taken
 hClose _ = pure ()
 
 openFile, openBinaryFile :: FilePath -> IOMode -> IO Handle
+openFile path ReadMode = do
+  first <- fileChunks path
+  Attached path <$> (newIORef $! Undecoded first (fileChunk first) 0) <*> newIORef False
 openFile path mode = Written <$> open path mode <*> newIORef False
-openBinaryFile path mode = Written <$> open path mode <*> newIORef True
+openBinaryFile path mode = openFile path mode >>= \handle -> handle <$ hSetBinaryMode handle True
 
 withFile, withBinaryFile :: FilePath -> IOMode -> (Handle -> IO r) -> IO r
 withFile path mode use = openFile path mode >>= \handle -> use handle <* hClose handle
@@ -80,7 +85,8 @@ hSetEncoding handle Utf8 = hSetBinaryMode handle False
 hSetEncoding handle Char8 = hSetBinaryMode handle True
 
 hSetBinaryMode :: Handle -> Bool -> IO ()
-hSetBinaryMode Stdin = setBinary Reading
+hSetBinaryMode (Stdin _) = setBinary Reading
 hSetBinaryMode Stdout = setBinary Writing
 hSetBinaryMode Stderr = \_ -> pure ()
 hSetBinaryMode (Written _ mode) = writeIORef mode
+hSetBinaryMode (Attached _ _ mode) = writeIORef mode

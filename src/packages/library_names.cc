@@ -26,10 +26,12 @@ constexpr auto kHomes = std::to_array<std::pair<std::string_view, const char*>>(
     {"parallel", "Control.Parallel Control.Seq"},
     {"primitive", "Control.Monad.Primitive"},
     {"random", "System.Random"},
+    {"scientific", "Data.Scientific"},
     {"text", "Data.Text"},
     {"unordered-containers", "Data.HashMap Data.HashSet"},
     {"vector", "Data.Vector"},
-    {"transformers", "Control.Monad.Trans."},
+    {"transformers",
+     "Control.Applicative.Backwards Data.Functor.Constant Data.Functor.Reverse Control.Monad.Trans."},
     {"mtl",
      "Control.Monad.Cont Control.Monad.Error Control.Monad.Except Control.Monad.Identity Control.Monad.RWS "
      "Control.Monad.Reader Control.Monad.State Control.Monad.Trans Control.Monad.Writer"},

@@ -81,11 +81,24 @@ class Definer {
     fixities(decl.methods);
   }
 
+  TypeDecl& declared_type(Name name, Position position) {
+    const auto found = by_name_.find(std::pair(Namespace::Type, name));
+    if (found == by_name_.end()) fail(position, "this module does not declare the type `{}`", name);
+    return *found->second->declaration;
+  }
+
+  void kind_signature(const Property<const TypeExpr*>& signature) {
+    TypeDecl& decl = declared_type(signature.name, signature.position);
+    decl.written_result_kind = signature.value;
+    for (const TypeExpr*& kind : decl.written_kinds) {
+      if (decl.written_result_kind->kind != TypeExpr::Kind::App) return;
+      kind = decl.written_result_kind->items[1];
+      decl.written_result_kind = decl.written_result_kind->items[2];
+    }
+  }
+
   void roles(const RoleAnnotation& annotation) {
-    const auto found = by_name_.find(std::pair(Namespace::Type, annotation.type));
-    if (found == by_name_.end())
-      fail(annotation.position, "this module does not declare the type `{}`", annotation.type);
-    TypeDecl& decl = *found->second->declaration;
+    TypeDecl& decl = declared_type(annotation.type, annotation.position);
     if (decl.kind == Kind::Synonym || decl.kind == Kind::Family)
       fail(annotation.position, "`{}` is a synonym or a family, which has no roles", decl.name);
     if (decl.annotation || decl.parameters.size() != annotation.roles.size())
@@ -218,6 +231,7 @@ void define_top_level(Module& module, Arena& arena) {
   Definer definer(&module, arena);
   definer.bindings(module.values);
   for (TypeDecl* decl : module.types) definer.type(*decl);
+  for (const auto& signature : module.kind_signatures) definer.kind_signature(signature);
   for (const RoleAnnotation& annotation : module.annotations) definer.roles(annotation);
   for (const PatternSynonym& decl : module.pattern_synonyms) definer.synonym(decl);
   for (const PrimitiveDecl& decl : module.primitives) definer.primitive(decl);

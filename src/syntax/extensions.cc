@@ -44,7 +44,8 @@ constexpr auto kNames = std::to_array<std::string_view>({"BangPatterns",
                                                          "PolyKinds",
                                                          "MagicHash",
                                                          "UnboxedTuples",
-                                                         "TypeFamilies"});
+                                                         "TypeFamilies",
+                                                         "ImplicitParams"});
 
 constexpr auto kImplied = std::to_array<std::pair<std::string_view, Extension>>({
     {"ScopedTypeVariables", Extension::ExplicitForAll},
@@ -91,12 +92,30 @@ constexpr auto kWithoutEffect = std::to_array<std::string_view>({"Haskell2010",
                                                                  "DeriveFoldable",
                                                                  "DeriveTraversable",
                                                                  "DeriveGeneric",
-                                                                 "NondecreasingIndentation"});
-constexpr auto kRefusedAtUse = std::to_array<std::string_view>(
-    {"TypeFamilyDependencies", "DeriveDataTypeable", "DefaultSignatures", "PartialTypeSignatures",
-     "DuplicateRecordFields", "DisambiguateRecordFields", "EmptyDataDeriving", "ExplicitNamespaces",
-     "NoStarIsType", "DeriveLift", "QuantifiedConstraints", "LiberalTypeSynonyms",
-     "StandaloneKindSignatures"});
+                                                                 "NondecreasingIndentation",
+                                                                 "DefaultSignatures",
+                                                                 "StandaloneKindSignatures",
+                                                                 "NullaryTypeClasses",
+                                                                 "AutoDeriveTypeable",
+                                                                 "RelaxedPolyRec",
+                                                                 "StarIsType",
+                                                                 "TraditionalRecordSyntax"});
+constexpr auto kRefusedAtUse = std::to_array<std::string_view>({
+    "TypeFamilyDependencies",
+    "DeriveDataTypeable",
+    "PartialTypeSignatures",
+    "DuplicateRecordFields",
+    "DisambiguateRecordFields",
+    "EmptyDataDeriving",
+    "ExplicitNamespaces",
+    "NoStarIsType",
+    "DeriveLift",
+    "ForeignFunctionInterface",
+    "ImpredicativeTypes",
+    "UndecidableSuperClasses",
+    "QuantifiedConstraints",
+    "LiberalTypeSynonyms",
+});
 
 }  // namespace
 

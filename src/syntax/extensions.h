@@ -46,6 +46,7 @@ enum class Extension : uint8_t {
   MagicHash,
   UnboxedTuples,
   TypeFamilies,
+  ImplicitParams,
 };
 
 class Extensions {

@@ -280,7 +280,8 @@ class Lexer {
     if (word == "SPECIALISE") word = "SPECIALIZE";
     const bool is_incoherent =
         word == "INCOHERENT" && !out_.tokens.empty() && out_.tokens.back().is("instance");
-    if (word == "INLINE" || word == "NOINLINE" || is_incoherent ||
+    const bool is_source = word == "SOURCE" && !out_.tokens.empty() && out_.tokens.back().is("import");
+    if (word == "INLINE" || word == "NOINLINE" || is_incoherent || is_source ||
         (word == "SPECIALIZE" && file_.is_library())) {
       in_pragma_ = true;
       emit(Kind::Reserved, "{-# " + word, end);

@@ -31,7 +31,8 @@ struct ListItem {
 struct Import {
   Position position;
   Name module_name;
-  Name alias;  // The module's name, if there is no `as`.
+  Name alias;              // The module's name, if there is no `as`.
+  bool is_source = false;  // It may close a cycle: see Note [Cycles of imports].
   bool is_qualified = false;
   bool is_hiding = true;  // An import without a list hides nothing.
   std::vector<ListItem> items;
@@ -104,7 +105,8 @@ struct TypeDecl {
   const TypeExpr* expansion = nullptr;  // Of a synonym.
   std::vector<const TypeExpr*> superclasses;
   std::vector<Dependency> dependencies;
-  Declarations methods;             // Their signatures and defaults.
+  Declarations methods;  // Their signatures and defaults.
+  std::vector<Property<const QualifiedType*>> default_signatures;
   std::vector<TypeDecl*> families;  // Of a class. They are among the module's types too, before it.
   std::vector<Equation> equations;  // Of a closed family. For a class, the defaults of its families.
   bool is_closed = false;
@@ -156,6 +158,7 @@ struct Module {
   std::vector<InstanceDecl*> instances;
   std::vector<Equation> equations;  // `type instance`.
   std::vector<RoleAnnotation> annotations;
+  std::vector<Property<const TypeExpr*>> kind_signatures;
   std::vector<PatternSynonym> pattern_synonyms;
   std::vector<PrimitiveDecl> primitives;
   std::vector<Specialisation> specialisations;

@@ -75,6 +75,7 @@ Module* ModuleSet::load_main(SourceFile file) {
   Module* module = parse(std::move(file));
   user_modules_[module->name] = module;
   load(*module);
+  while (!promised_.empty()) load(*promised_.front());
   return module;
 }
 
@@ -115,11 +116,18 @@ const Module* ModuleSet::find(const Import& import, bool from_library) {
         fail(module->position, "this file is imported as `{}`, but it holds the module `{}`", name,
              module->name);
       }
-      load(*module);
+      promised_.push_back(module);
     }
   }
-  if (const Module* module = user_modules_[import.module_name]) return module;
-  return name.starts_with("Lazuli.") ? nullptr : load_library(name);
+  Module* module = user_modules_[import.module_name];
+  if (module == nullptr) return name.starts_with("Lazuli.") ? nullptr : load_library(name);
+  const bool is_promised = std::ranges::count(promised_, module) > 0;
+  if (import.is_source && (is_promised || std::ranges::count(loading_, module) > 0)) {
+    add_early_exports(*module);
+  } else if (is_promised) {
+    load(*module);
+  }
+  return module;
 }
 
 Module* ModuleSet::parse(SourceFile file) {
@@ -131,7 +139,9 @@ Module* ModuleSet::parse(SourceFile file) {
            kMaxProgramBytes);
     }
   }
-  return Parser(*stored, arena_).module(Parser::Extent::Whole);
+  Module* module = Parser(*stored, arena_).module(Parser::Extent::Whole);
+  define_top_level(*module, arena_);
+  return module;
 }
 
 void ModuleSet::load(Module& module) {
@@ -140,6 +150,7 @@ void ModuleSet::load(Module& module) {
       std::ranges::count(module.imports, prelude, &Import::module_name) == 0) {
     module.imports.push_back({.position = module.position, .module_name = prelude, .alias = prelude});
   }
+  std::erase(promised_, &module);
   loading_.push_back(&module);
   for (Import& import : module.imports) {
     import.module = find(import, module.file->is_library());
@@ -152,12 +163,12 @@ void ModuleSet::load(Module& module) {
     for (auto open = std::ranges::find(loading_, import.module); open != loading_.end(); ++open) {
       cycle += fmt::format("{} imports ", (*open)->name);
     }
-    if (!cycle.empty()) fail(import.position, "the imports form a cycle: {}{}", cycle, import.module_name);
+    if (!cycle.empty() && (!import.is_source || import.module == &module))
+      fail(import.position, "the imports form a cycle: {}{}", cycle, import.module_name);
   }
   loading_.pop_back();
 
   module.scope.set_outer(&modules_[0]->scope);
-  define_top_level(module, arena_);
   add_imports(module);
   add_exports(module);
   associate_types(module, arena_);

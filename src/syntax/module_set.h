@@ -3,6 +3,11 @@
 // A user's module imports another of the user's if there is one, and else the library's. The library imports
 // only itself, and its Lazuli.* modules are hidden from users. Lazuli.Builtin is always loaded: the compiler
 // finds every name that it relies on among that module's exports.
+//
+// Note [Cycles of imports]
+// An import with {-# SOURCE #-} may name a module that is loaded later. GHC reads what that exports from an
+// .hs-boot file, which could disagree with the module. Here the import gets the module's own entities, those
+// with declared types, and none of its instances. So nothing is taken on trust.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -27,7 +32,8 @@ class ModuleSet {
   Module* load_main(SourceFile file);
   Module* load_library(std::string_view name);
 
-  // Each comes after those that it imports. The first defines lists, tuples and functions.
+  // Each comes after those that it imports, but for SOURCE imports. The first defines lists, tuples and
+  // functions.
   [[nodiscard]] const std::vector<Module*>& modules() const { return modules_; }
 
   [[nodiscard]] const Scope& builtins() const { return builtin_->exports; }
@@ -53,6 +59,7 @@ class ModuleSet {
   absl::flat_hash_map<Name, Module*> user_modules_;  // Null for a name that the user has no module of.
   absl::flat_hash_map<Name, Module*> library_modules_;
   std::vector<const Module*> loading_;
+  std::vector<Module*> promised_;  // Only SOURCE imports have named them so far.
   size_t user_files_ = 0;
   size_t user_bytes_ = 0;
 };

@@ -29,6 +29,7 @@ constexpr auto kPackages =
                                                                   {"mtl", "2.2.2"},
                                                                   {"parallel", "3.2.2.0"},
                                                                   {"random", "1.2.1.1"},
+                                                                  {"scientific", "0.3.7.0"},
                                                                   {"text", "1.2.5.0"},
                                                                   {"transformers", "0.5.6.2"},
                                                                   {"unordered-containers", "0.2.17.0"},

@@ -34,8 +34,6 @@ void Parser::declaration(Declarations& out) {
     inline_pragma(out);
   } else if (first.is("type") || first.is("data")) {
     fail(in_.position(), "a type can be declared only at the top level");
-  } else if (first.is("default")) {
-    unsupported(in_.position(), "default signatures");
   } else if (Expr* left = operator_chain();
              left->kind == Expr::Kind::Var && (in_.peek().is(",") || in_.peek().is("::"))) {
     signature(out, left);

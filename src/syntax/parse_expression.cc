@@ -54,6 +54,8 @@ bool Parser::at_operator() const {
 
 Expr* Parser::infix_operator() {
   const Position position = in_.position();
+  if (in_.peek().is_word("?") && in_.extensions().has(Extension::ImplicitParams))
+    unsupported(position, "implicit parameters");
   const bool is_quoted = in_.accept("`");
   const Kind constructor = is_quoted ? Kind::ConId : Kind::ConSym;
   const Kind variable = is_quoted ? Kind::VarId : Kind::VarSym;

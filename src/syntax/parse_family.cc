@@ -1,4 +1,5 @@
 // Type families and their equations, and the bodies of classes and instances, which may have them.
+#include <algorithm>
 #include <utility>
 
 #include "syntax/parser.h"
@@ -40,6 +41,14 @@ void Parser::refuse_data_family() {
 
 void Parser::class_item(TypeDecl& type_class) {
   refuse_data_family();
+  if (in_.accept("default")) {
+    Declarations one;
+    const Position position = in_.position();
+    signature(one, named(Expr::Kind::Var, position, {.name = variable_binder()}));
+    if (!one.bindings.empty()) fail(position, "a default's signature must stand by itself");
+    std::ranges::copy(one.signatures, std::back_inserter(type_class.default_signatures));
+    return;
+  }
   if (!in_.accept("type")) return declaration(type_class.methods);
   if (in_.accept("instance")) return type_class.equations.push_back(equation());
   const bool says_family = in_.accept_word("family");

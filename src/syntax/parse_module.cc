@@ -89,7 +89,10 @@ ListItem Parser::list_item() {
 
 Import Parser::import() {
   in_.expect("import");
-  Import import{.is_qualified = in_.accept_word("qualified")};
+  Import import{.is_source = in_.accept("{-# SOURCE")};
+  if (import.is_source) in_.expect("#-}");
+  in_.accept_word("safe");
+  import.is_qualified = in_.accept_word("qualified");
   import.position = in_.position();
   import.alias = module_name();
   import.module_name = in_.whole_name(import.alias);
@@ -304,8 +307,14 @@ void Parser::type_declaration(Module& module) {
   if (in_.accept_word("role")) return module.annotations.push_back(role_annotation());
   if (in_.accept_word("family")) return module.types.push_back(top_family_declaration());
   if (in_.accept("instance")) return module.equations.push_back(equation());
-  if (in_.peek_without_layout(1).is("::"))
-    unsupported(in_.position(), "standalone kind signatures; write the kind in the declaration");
+  if (in_.peek_without_layout(1).is("::") ||
+      (in_.peek().is("(") && in_.peek_without_layout(3).is("::") && in_.peek_without_layout(2).is(")"))) {
+    const Position position = in_.position();
+    const Name name = unqualified(variable_or_constructor(), position);
+    in_.expect("::");
+    if (in_.peek().is_word("forall")) forall();
+    return module.kind_signatures.push_back({position, name, written_kind()});
+  }
   TypeDecl* decl = module.types.emplace_back(type_head(Entity::Kind::Synonym, operator_type()));
   in_.expect("=");
   decl->expansion = type();

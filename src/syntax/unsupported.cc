@@ -51,8 +51,8 @@ constexpr auto kFeatures = std::to_array<Feature>({
      " Data.Text.Array Data.Text.Foreign Data.Text.Internal Data.Text.Unsafe Data.HashMap.Internal"
      " Data.HashSet.Internal ",
      "", "use the public module"},
-    {"folders, processes, and handles that read files", " System.Directory System.Process ",
-     " ReadMode ReadWriteMode ", "use `readFile` with `--file`, and `writeFile`"},
+    {"folders, processes, and files that are both read and written", " System.Directory System.Process ",
+     " ReadWriteMode ", "use `readFile` with `--file`, and `writeFile`"},
     {"the foreign function interface (FFI)", " Foreign Data.Array.Storable ", "",
      "use `Data.Bits`, `Data.Word` and unboxed arrays"},
     {"numbers and strings as types", " GHC.TypeLits GHC.TypeNats ", " KnownNat natVal ",

@@ -96,6 +96,23 @@ void add_imports(Module& module) {
   }
 }
 
+void add_early_exports(Module& module) {
+  std::vector<Entity*> entities = module.export_list ? std::vector<Entity*>() : module.entities;
+  for (ListItem item : module.export_list.value_or(std::vector<ListItem>())) {
+    std::erase_if(item.members, [&](const LocatedName& member) {
+      return module.scope.find(Namespace::Value, member.name).empty();
+    });
+    const bool is_own = item.kind == ListItem::Kind::Module
+                            ? item.name.name.text() == without_package(module.name.text())
+                            : !module.scope.find(space_of(item), item.name).empty();
+    if (is_own) std::ranges::copy(exported_by(item, module), std::back_inserter(entities));
+  }
+  for (Entity* entity : entities) {
+    if (entity->has_declared_type() && entity->matcher == nullptr && entity->builder == nullptr)
+      module.exports.add({.name = entity->name}, entity);
+  }
+}
+
 void add_exports(Module& module) {
   if (!module.export_list) {
     for (Entity* entity : module.entities) module.exports.add({.name = entity->name}, entity);

@@ -25,10 +25,22 @@ const EvidenceList& find_or_none(const Map& map, const Key& key) {
   return found == map.end() ? kNone : found->second;
 }
 
+const syntax::QualifiedType* default_signature(const Entity& method) {
+  for (const auto& signature : method.parent->declaration->default_signatures) {
+    if (signature.name == method.name) return signature.value;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 Checker::Checker(syntax::ModuleSet& modules, Extent extent)
     : modules_(modules), environment_(modules), instances_(environment_), solver_(environment_, instances_) {
+  for (syntax::Module* module : modules.modules()) {
+    for (const syntax::TypeDecl* decl : module->types) {
+      if (decl->kind == Entity::Kind::Class) define_defaults(*decl->entity);
+    }
+  }
   for (syntax::Module* module : modules.modules()) {
     check_module(*module, extent == Extent::AllModules || !module->file->is_library());
   }
@@ -36,7 +48,6 @@ Checker::Checker(syntax::ModuleSet& modules, Extent extent)
 
 void Checker::check_module(syntax::Module& module, bool is_whole) {
   for (const Entity* entity : module.entities) {
-    if (entity->kind == Entity::Kind::Class) define_defaults(*entity);
     if (is_whole) check_declaration(*entity);
   }
   std::vector<Binding*> now;
@@ -156,7 +167,9 @@ void Checker::define_defaults(const Entity& type_class) {
   for (const Entity* method : type_class.members) {
     const Entity* body = defaults_[method] = bodies[method->index];
     if (body == nullptr) continue;
-    Scheme scheme = environment_.scheme_of(*method);
+    const syntax::QualifiedType* own = default_signature(*method);
+    Scheme scheme =
+        own != nullptr ? environment_.method_scheme(*method, *own) : environment_.scheme_of(*method);
     // A default sees the class's parameters, and then the variables of the method's own `forall`.
     if (module.extensions.has(syntax::Extension::ScopedTypeVariables))
       scheme.scoped = std::max(scheme.scoped, type_class.declaration->parameters.size());
@@ -164,7 +177,32 @@ void Checker::define_defaults(const Entity& type_class) {
   }
 }
 
-const Entity* Checker::default_of(const Entity& method) const { return defaults_.at(&method); }
+const Entity* Checker::default_of(const Entity& method) const {
+  return default_signature(method) != nullptr ? nullptr : defaults_.at(&method);
+}
+
+// A default with a signature of its own fits only some instances. So each that leaves the method out gets
+// `method = default`, which is checked like any definition.
+void Checker::call_defaults(const Instance& instance, std::vector<const Entity*>& methods) {
+  syntax::Arena& arena = modules_.arena();
+  for (const Entity* method : instance.type_class->members) {
+    if (methods[method->index] != nullptr || default_signature(*method) == nullptr) continue;
+    const Entity* body = defaults_.at(method);
+    if (body == nullptr) continue;
+    syntax::Expr* call = arena.add(syntax::Expr{.position = instance.position,
+                                                .name = {.name = method->name},
+                                                .entity = body->binding->variables[0]});
+    Binding* binding =
+        arena.add(Binding{.position = instance.position,
+                          .name = method->name,
+                          .clauses = {{.position = instance.position, .bodies = {{.body = call}}}}});
+    Entity* variable = define_method_bodies({.bindings = {binding}}, true, *instance.module, arena)[0];
+    variable->name =
+        arena.intern(fmt::format("{}.{}.{}", instance.type_class->name, instance.type_name(), method->name));
+    pending_[binding] = &instance.module->scope;
+    methods[method->index] = variable;
+  }
+}
 
 std::vector<const Entity*> Checker::define_methods(const Instance& instance) {
   syntax::Module& module = *instance.module;
@@ -223,6 +261,7 @@ const CheckedInstance& Checker::checked(const Instance& instance) {
     result.superclasses.pop_back();
   }
   result.methods = define_methods(instance);
+  if (instance.source == Instance::Source::Written) call_defaults(instance, result.methods);
   for (const Entity* method : instance.type_class->members) {
     if (const Entity* body = result.methods[method->index]) {
       environment_.set_scheme(*body, method_scheme(instance, *method));

@@ -70,6 +70,7 @@ class Checker {
   void check_pending(syntax::Binding& binding, Inference& inference);
   void define_defaults(const Entity& type_class);
   std::vector<const Entity*> define_methods(const Instance& instance);
+  void call_defaults(const Instance& instance, std::vector<const Entity*>& methods);
   std::vector<const Entity*> generate_methods(const Instance& instance, const std::string& owner);
   std::vector<const Entity*> define_methods(const Entity& type_class, const syntax::Declarations& bodies,
                                             syntax::Module& module, const syntax::Scope& scope,

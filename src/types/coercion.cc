@@ -57,9 +57,16 @@ void Solver::reduce_coercion(const Wanted& wanted, const std::vector<Given>& giv
   const Given* given = nullptr;
   const auto is_evident = [&](Type* a, Type* b) {
     if (store_.equal(a, b, position)) return true;
-    given = find(givens, coercion(a, b), position);
-    if (given == nullptr) given = find(givens, coercion(b, a), position);
-    return given != nullptr;
+    // What is given of `f` and `g` holds of `f x` and `g x`.
+    for (;; a = follow(a->function), b = follow(b->function)) {
+      given = find(givens, coercion(a, b), position);
+      if (given == nullptr) given = find(givens, coercion(b, a), position);
+      a = follow(a);
+      b = follow(b);
+      if (given != nullptr || a->kind != Type::Kind::App || b->kind != Type::Kind::App || a->has_forall ||
+          b->has_forall || !store_.equal(a->argument, b->argument, position))
+        return given != nullptr;
+    }
   };
   const bool holds = is_evident(sides[0], sides[1]) || is_evident(from, to) ||
                      differ_only_in_phantoms(sides[0], sides[1], position);

@@ -286,7 +286,7 @@ std::vector<Name> selector_variables(const syntax::ConstructorDecl& constructor)
 
 Environment::Environment(syntax::ModuleSet& modules)
     : modules_(modules), store_(modules.builtin_type("->")), kinds_(modules, store_) {
-  for (const syntax::Module* module : modules.modules()) kinds_.infer(*module);
+  kinds_.infer(modules.modules());
 }
 
 const Scheme& Environment::scheme_of(const Entity& entity) {
@@ -306,7 +306,7 @@ bool Environment::vouches_for_representation(const Entity& type_class) {
 
 Scheme Environment::declared_scheme(const Entity& entity) {
   if (entity.kind == Entity::Kind::Synonym) return synonym_scheme(entity);
-  if (entity.kind == Entity::Kind::Method) return method_scheme(entity);
+  if (entity.kind == Entity::Kind::Method) return method_scheme(entity, *entity.signature);
   if (entity.kind == Entity::Kind::Field) return selector_scheme(entity);
   if (entity.kind == Entity::Kind::Constructor) {
     Converter converter(*this, *entity.module, variables_of(entity));
@@ -332,9 +332,9 @@ Scheme Environment::synonym_scheme(const Entity& synonym) {
       converter.gather(converter.type(*synonym.declaration->expansion), synonym.position));
 }
 
-Scheme Environment::method_scheme(const Entity& method) {
+Scheme Environment::method_scheme(const Entity& method, const syntax::QualifiedType& signature) {
   const std::vector<Name>& parameters = method.parent->declaration->parameters;
-  Scheme scheme = Converter(*this, *method.module, parameters).signature(*method.signature);
+  Scheme scheme = Converter(*this, *method.module, parameters).signature(signature);
   Type* own_class = generic_type(*method.parent).type;
   const bool may_omit = has_dependencies(*method.parent) ||
                         method.module->extensions.has(syntax::Extension::AllowAmbiguousTypes);

@@ -52,6 +52,8 @@ class Environment {
   // It must be one of this family. Its Bound variables are numbered from the left.
   Families::Equation convert(const syntax::Equation& equation, const Entity& family,
                              const syntax::Module& module);
+  // With its own signature, or that of its default.
+  Scheme method_scheme(const Entity& method, const syntax::QualifiedType& signature);
   // A data type applied to its parameters.
   Scheme generic_type(const Entity& data_type);
 
@@ -76,7 +78,6 @@ class Environment {
 
   Scheme declared_scheme(const Entity& entity);
   Scheme synonym_scheme(const Entity& synonym);
-  Scheme method_scheme(const Entity& method);
   Scheme selector_scheme(const Entity& field);
 
   syntax::ModuleSet& modules_;

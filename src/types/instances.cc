@@ -87,7 +87,7 @@ Instances::Instances(Environment& environment) : environment_(environment), stor
     absl::flat_hash_set<const syntax::Module*>& seen = seen_[module];
     if (!module->file->is_library()) seen.insert(module);
     for (const syntax::Import& import : module->imports) {
-      if (!seen.contains(import.module))
+      if (!seen.contains(import.module) && seen_.contains(import.module))
         seen.insert(seen_.at(import.module).begin(), seen_.at(import.module).end());
     }
     add_equations(*module, environment);

@@ -1,5 +1,7 @@
 #include "types/kinds.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "types/printer.h"
 
 namespace lazuli::types {
@@ -12,24 +14,39 @@ Kinds::Kinds(syntax::ModuleSet& modules, TypeStore& store)
       star_entity_{.kind = Entity::Kind::Data, .name = modules.arena().intern("*")},
       star_(store.constructor(&star_entity_)) {}
 
-void Kinds::infer(const syntax::Module& module) {
-  for (const syntax::TypeDecl* decl : module.types) {
+void Kinds::infer(const std::vector<syntax::Module*>& modules) {
+  absl::flat_hash_set<const syntax::Module*> seen;
+  absl::flat_hash_set<const syntax::Module*> awaited;
+  std::vector<const syntax::TypeDecl*> group;
+  for (const syntax::Module* module : modules) {
+    seen.insert(module);
+    awaited.erase(module);
+    for (const syntax::Import& import : module->imports) {
+      if (!seen.contains(import.module)) awaited.insert(import.module);
+    }
+    group.insert(group.end(), module->types.begin(), module->types.end());
+    if (awaited.empty()) infer_together(std::exchange(group, {}));
+  }
+}
+
+void Kinds::infer_together(const std::vector<const syntax::TypeDecl*>& types) {
+  for (const syntax::TypeDecl* decl : types) {
     Type* kind =
         decl->kind == Entity::Kind::Synonym || decl->kind == Entity::Kind::Family ? store_.unknown(0) : star_;
     for (size_t i = 0; i < decl->parameters.size(); ++i) kind = store_.function(store_.unknown(0), kind);
     kinds_[decl->entity] = kind;
   }
-  for (const syntax::TypeDecl* decl : module.types) check_declaration(*decl, module);
-  for (const syntax::TypeDecl* decl : module.types) take_written_kinds(*decl);
+  for (const syntax::TypeDecl* decl : types) check_declaration(*decl, *decl->entity->module);
+  for (const syntax::TypeDecl* decl : types) take_written_kinds(*decl);
   // A kind that nothing fixes is `*` where a type is written. Unification leaves it open, since GHC has
   // types, such as Proxy, that take an argument of any kind.
-  for (const syntax::TypeDecl* decl : module.types) {
+  for (const syntax::TypeDecl* decl : types) {
     const auto left_open = [&](Type* /*unknown*/) {
       return decl->name.text() == "->" ? star_ : store_.unknown(0);
     };
     store_.set_kind(decl->entity, store_.map_variables(kinds_[decl->entity], left_open, decl->position));
   }
-  for (const syntax::TypeDecl* decl : module.types) {
+  for (const syntax::TypeDecl* decl : types) {
     store_.for_each_variable(
         kinds_[decl->entity], [&](Type* unknown) { unknown->link = star_; }, decl->position);
   }
@@ -54,9 +71,11 @@ void Kinds::check_declaration(const syntax::TypeDecl& decl, const syntax::Module
     for (const syntax::Equation& equation : decl.equations) check_equation(equation, *decl.entity, module);
   }
   for (const TypeExpr* superclass : decl.superclasses) check_constraint(*superclass, context);
-  for (const auto& signature : decl.methods.signatures) {
-    Context own = context;
-    check(*signature.value, own);
+  for (const auto* signatures : {&decl.methods.signatures, &decl.default_signatures}) {
+    for (const auto& signature : *signatures) {
+      Context own = context;
+      check(*signature.value, own);
+    }
   }
   context.allows_classes = module.extensions.has(syntax::Extension::ConstraintKinds);
   if (decl.expansion != nullptr) check(*decl.expansion, result, context);
@@ -184,7 +203,8 @@ Type* Kinds::kind_of(const Entity& entity) {
   }
   const std::string_view name = entity.module->file->is_library() ? entity.name.text() : "";
   const bool takes_one = name == "Proxy" || name == "Typeable";
-  if (!takes_one && name != "Const" && name != "~" && name != ":~:") return kinds_.at(&entity);
+  if (!takes_one && name != "Const" && name != "~" && name != "Coercible" && name != ":~:")
+    return kinds_.at(&entity);
   Type* any = store_.unknown(0);
   Type* last = store_.function(any, star_);
   return takes_one ? last : store_.function(name == "Const" ? star_ : any, last);

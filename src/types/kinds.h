@@ -1,5 +1,5 @@
-// Kind inference, by section 4.6 of the Haskell 2010 Report, except that a whole module is one group.
-// Not thread-safe.
+// Kind inference, by section 4.6 of the Haskell 2010 Report, except that a whole module, or a cycle of them,
+// is one group. Not thread-safe.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -13,8 +13,8 @@ class Kinds {
  public:
   Kinds(syntax::ModuleSet& modules, TypeStore& store);
 
-  // Finds the kinds of a module's types and classes. Those that it imports have theirs.
-  void infer(const syntax::Module& module);
+  // Finds the kinds of the modules' types and classes.
+  void infer(const std::vector<syntax::Module*>& modules);
 
   void check_signature(const syntax::QualifiedType& signature, const syntax::Module& module);
   void check_instance(const syntax::QualifiedType& head, const syntax::Module& module);
@@ -30,6 +30,7 @@ class Kinds {
     bool allows_classes = false;  // A constraint has the kind of a type.
   };
 
+  void infer_together(const std::vector<const syntax::TypeDecl*>& types);
   void check_declaration(const syntax::TypeDecl& decl, const syntax::Module& module);
   void share_with_family(const syntax::TypeDecl& family, const Context& of_class);
   void take_written_kinds(const syntax::TypeDecl& decl);

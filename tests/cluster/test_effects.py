@@ -68,3 +68,44 @@ main = do
     assert lazuli.call("eval", f"--output-dir={tmp_path}/out", main).stdout == b"\xff"
     written = {path.name: path.read_bytes() for path in (tmp_path / "out").iterdir()}
     assert written == {"é.bin": b"\xff\xe9\xc3\xa9", "b": b"\xc8", "t": b"\xc3\xa9"}
+
+
+def test_handles_read_attached_files_beside_the_input(cluster, program, tmp_path):
+    """The expected text is GHC's."""
+    main = program(r"""import qualified Data.ByteString.Char8 as Bytes
+import qualified Data.ByteString.Lazy as Lazy
+import qualified Data.Text.IO as Text
+import System.IO
+main = do
+  a <- openFile "lines" ReadMode
+  b <- openBinaryFile "lines" ReadMode
+  mapM hGetLine [a, stdin, b, a, stdin] >>= print
+  (,,) <$> hGetChar a <*> Text.hGetLine a <*> Bytes.hGetLine b >>= print
+  rest <- hGetContents a
+  print (length rest, a == b)
+  Lazy.hGetContents b >>= print . Lazy.length
+  withFile "lines" ReadMode hIsEOF >>= print
+  getContents >>= print
+""")
+    (tmp_path / "lines").write_text("é\ntwo\nthree\n" + "é" * 2_000_000)
+    for command in ["eval", "run"]:
+        assert cluster.ok(command, "--file-as", "lines", tmp_path / "lines", main, input="1\né\n3".encode()) == \
+            '["\\233","1","\\195\\169","two","\\233"]\n(\'t\',"hree","two")\n(2000000,False)\n4000006\nFalse\n"3"\n'
+
+
+def test_a_program_that_reads_only_files_does_not_wait_for_its_input(cluster, program, tmp_path):
+    main = program('import System.IO\nmain = withFile "x" ReadMode hGetLine >>= putStrLn\n')
+    (tmp_path / "x").write_text("line\n")
+    job = cluster.submit("--file-as", "x", tmp_path / "x", main, input=b"unread")
+    assert cluster.ok("result", "--wait", job) == "line\n"
+    assert cluster.status(job)["input_bytes"] == len("line\n")
+
+
+@pytest.mark.parametrize("body, error", [
+    ('openFile "y" ReadMode', "y is not attached"),
+    ('openFile "x" ReadMode >>= \\h -> hClose h >> hGetLine h', "hClose"),
+    ('openFile "x" ReadMode >>= (`hPutStr` "a")', "x is not open for writing"),
+])
+def test_a_misused_handle_fails(lazuli, program, body, error):
+    main = program(f"import System.IO\nmain = {body} >> pure ()\n")
+    assert error in lazuli.fails(1, "eval", "--file-as", "x", main, main)

@@ -93,6 +93,7 @@ def with_prefix_equalities(text: str) -> str:
 
 def canonical(text: str) -> str:
     """An unboxed number is an ordinary one here."""
+    text = re.sub(r'IP "callStack" CallStack', "HasCallStack", text)
     context, body = split_type(without_families(with_prefix_equalities(text.replace("#", ""))))
     body = re.sub(r"\b([A-Z]\w*\.)+", "", body).replace("IOException", "IOError")
     names = list(dict.fromkeys(VARIABLE.findall(" ".join([body, *context]))))

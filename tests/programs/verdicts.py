@@ -8,7 +8,7 @@ Each file in verdicts/ holds many. A program starts with these lines:
     -- error: TEXT            only if Lazuli refuses it: a part of its message
     -- known bug: TEXT        only if Lazuli does not yet do as it should
 
-A line `---- Name` starts another module of the same program.
+A line `---- Name` starts another module of the same program, and `---- Name.hs-boot` a file for GHC.
 """
 
 import re
@@ -34,9 +34,9 @@ class Case:
     source: str
 
     def write(self, folder: Path) -> Path:
-        main, *others = re.split(r"^---- (\w+)\n", self.source, flags=re.M)
+        main, *others = re.split(r"^---- ([\w.-]+)\n", self.source, flags=re.M)
         for name, text in zip(others[::2], others[1::2]):
-            (folder / f"{name}.hs").write_text(text)
+            (folder / (name if "." in name else f"{name}.hs")).write_text(text)
         (folder / "Main.hs").write_text(main)
         return folder / "Main.hs"
 

@@ -29,7 +29,7 @@ import Lazuli.ByteString
 import Lazuli.Files (IOMode (..), writeWith)
 import Lazuli.Handle
 import Lazuli.Monad (Semigroup (..), stimesMonoid)
-import Lazuli.Prim (andInt, unsafeChr)
+import Lazuli.Prim (andInt, inputChunk, unsafeChr)
 import Prelude hiding
   ( all, any, appendFile, break, concat, drop, dropWhile, elem, filter, foldl, foldr, getContents, getLine, head, init
   , interact, last, length, lines, map, notElem, null, putStr, putStrLn, readFile, replicate, reverse, span, splitAt
@@ -281,8 +281,8 @@ readInteger :: ByteString -> Maybe (Integer, ByteString)
 readInteger = numeral (\digits -> if length digits < 19 then toInteger (wrappingValue digits) else read (unpack digits))
 
 getContents, getLine :: IO ByteString
-getContents = rawContents
-getLine = rawLine
+getContents = rawContents inputChunk
+getLine = rawLine inputChunk
 
 readFile :: FilePath -> IO ByteString
 readFile = rawFile
@@ -295,8 +295,8 @@ putStr = putRaw
 putStrLn text = putRaw text >> putChar '\n'
 
 hGetContents, hGetLine :: Handle -> IO ByteString
-hGetContents = reading getContents
-hGetLine = reading getLine
+hGetContents = reading rawContents
+hGetLine = reading rawLine
 
 hPutStr, hPutStrLn :: Handle -> ByteString -> IO ()
 hPutStr handle text = writing (putStr text) (logRaw text) handle

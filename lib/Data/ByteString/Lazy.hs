@@ -3,12 +3,13 @@ module Data.ByteString.Lazy
   ( ByteString
     -- * Building
   , empty, singleton, pack, unpack, fromStrict, toStrict, fromChunks, toChunks, cons, snoc, append, concat, map, filter
+  , intercalate, replicate, reverse, copy
     -- * Looking
-  , null, length, uncons, index, count, foldl', foldr
+  , null, length, uncons, index, count, foldl', foldr, head, tail, last, elem, all, any, isPrefixOf
     -- * Parts
-  , take, drop, splitAt
+  , take, drop, splitAt, takeWhile, dropWhile, span, break
     -- * Input and output
-  , getContents, readFile, interact, putStr, hPut, hPutStr, writeFile, appendFile
+  , getContents, readFile, interact, putStr, hGetContents, hPut, hPutStr, writeFile, appendFile
   ) where
 
 import Control.DeepSeq (NFData (..))
@@ -19,12 +20,13 @@ import qualified Data.List as List
 import Data.Word (Word8)
 import Lazuli.Base (IsString (..), Located)
 import Lazuli.ByteString (inputPieces, rawPieces)
-import Lazuli.Chunks (ByteString (..))
+import Lazuli.Chunks (ByteString (..), spanChunks)
 import Lazuli.Files (IOMode (..), writeWith)
-import Lazuli.Handle (Handle)
+import Lazuli.Handle (Handle (Stdin), reading)
+import Lazuli.Prim (inputChunk)
 import Prelude hiding
-  ( appendFile, concat, drop, filter, foldr, getContents, interact, length, map, null, putStr, readFile, splitAt, take
-  , writeFile
+  ( all, any, appendFile, break, concat, drop, dropWhile, elem, filter, foldr, getContents, head, interact, last, length
+  , map, null, putStr, readFile, replicate, reverse, span, splitAt, tail, take, takeWhile, writeFile
   )
 
 infixr 5 `cons`
@@ -152,7 +154,10 @@ recut text
   | otherwise = case splitAt (fromIntegral chunkBytes) text of (now, later) -> toStrict now : recut later
 
 getContents :: IO ByteString
-getContents = Chunks . recut . fromChunks <$> inputPieces
+getContents = hGetContents (Stdin inputChunk)
+
+hGetContents :: Handle -> IO ByteString
+hGetContents handle = Chunks . recut . fromChunks <$> reading inputPieces handle
 
 readFile :: FilePath -> IO ByteString
 readFile path = Chunks . recut . Chunks <$> rawPieces path
@@ -170,3 +175,38 @@ hPutStr = hPut
 writeFile, appendFile :: FilePath -> ByteString -> IO ()
 writeFile path = writeWith WriteMode path . putStr
 appendFile path = writeWith AppendMode path . putStr
+
+intercalate :: ByteString -> [ByteString] -> ByteString
+intercalate between = concat . List.intersperse between
+
+tail :: Located => ByteString -> ByteString
+tail = maybe (error "Data.ByteString.Lazy.tail: empty ByteString") snd . uncons
+
+isPrefixOf :: ByteString -> ByteString -> Bool
+isPrefixOf a b = unpack a `List.isPrefixOf` unpack b
+
+head, last :: Located => ByteString -> Word8
+head = maybe (error "Data.ByteString.Lazy.head: empty ByteString") fst . uncons
+last text = if null text then error "Data.ByteString.Lazy.last: empty ByteString" else Strict.last (List.last (toChunks text))
+
+all, any :: (Word8 -> Bool) -> ByteString -> Bool
+all p = List.all (Strict.all p) . toChunks
+any p = List.any (Strict.any p) . toChunks
+
+elem :: Word8 -> ByteString -> Bool
+elem byte = any (== byte)
+
+replicate :: Int64 -> Word8 -> ByteString
+replicate n byte = take n (Chunks (repeat (Strict.replicate (fromIntegral (max 1 (min n 4080))) byte)))
+
+reverse, copy :: ByteString -> ByteString
+reverse = Chunks . List.reverse . List.map Strict.reverse . toChunks
+copy = Chunks . List.map Strict.copy . toChunks
+
+span, break :: (Word8 -> Bool) -> ByteString -> (ByteString, ByteString)
+span p = spanChunks (Strict.span p)
+break p = span (not . p)
+
+takeWhile, dropWhile :: (Word8 -> Bool) -> ByteString -> ByteString
+takeWhile p = fst . span p
+dropWhile p = snd . span p

@@ -6,6 +6,7 @@ module Data.Text.IO
 
 import qualified Data.ByteString.Char8 as Bytes
 import Data.Text (pack, unpack)
+import Lazuli.ByteString (rawContents, rawLine)
 import Lazuli.Files (IOMode (..), writeWith)
 import Lazuli.Handle (Handle, reading, writing)
 import Lazuli.IO (Direction (..), isBinary)
@@ -36,8 +37,8 @@ putStr text = isBinary Writing >>= \binary -> if binary then Prelude.putStr (unp
 putStrLn text = putStr text >> putChar '\n'
 
 hGetContents, hGetLine :: Handle -> IO Text
-hGetContents = reading getContents
-hGetLine = reading getLine
+hGetContents = reading (ofInput . rawContents)
+hGetLine = reading (ofInput . rawLine)
 
 hPutStr, hPutStrLn :: Handle -> Text -> IO ()
 hPutStr handle text = writing (putStr text) (Bytes.hPutStr handle (encoded text)) handle

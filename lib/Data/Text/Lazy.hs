@@ -2,6 +2,7 @@
 module Data.Text.Lazy
   ( Text, fromStrict, toStrict, fromChunks, toChunks, empty, singleton, pack, unpack, cons, uncons, append, concat
   , intercalate, null, length, map, filter, span, break, lines, words, unlines, unwords
+  , head, splitAt, take, drop, takeWhile, dropWhile, foldl', foldr, all, any, isPrefixOf, toLower, toUpper, toCaseFold
   ) where
 
 import Control.DeepSeq (NFData)
@@ -13,7 +14,10 @@ import Lazuli.Base (IsString (..))
 import qualified Lazuli.Format as Format
 import Lazuli.Hash
 import Lazuli.Utf8 (mixUnit, utf16)
-import Prelude hiding (break, concat, filter, length, lines, map, null, span, unlines, unwords, words)
+import Prelude hiding
+  ( all, any, break, concat, drop, dropWhile, filter, foldr, head, length, lines, map, null, span, splitAt, take
+  , takeWhile, unlines, unwords, words
+  )
 
 infixr 5 `cons`
 
@@ -52,7 +56,7 @@ toStrict :: Text -> Strict.Text
 toStrict = Strict.concat . toChunks
 
 fromChunks :: [Strict.Text] -> Text
-fromChunks = foldr prepend empty
+fromChunks = List.foldr prepend empty
 
 toChunks :: Text -> [Strict.Text]
 toChunks (Chunks chunks) = chunks
@@ -64,7 +68,8 @@ singleton :: Char -> Text
 singleton c = cons c empty
 
 pack :: String -> Text
-pack string = Chunks [Strict.pack (take 128 rest) | rest <- takeWhile (not . List.null) (iterate (drop 128) string)]
+pack string =
+  Chunks [Strict.pack (List.take 128 rest) | rest <- List.takeWhile (not . List.null) (iterate (List.drop 128) string)]
 
 unpack :: Text -> String
 unpack = concatMap Strict.unpack . toChunks
@@ -118,3 +123,43 @@ lines, words :: Text -> [Text]
 lines text =
   if null text then [] else let (line, rest) = break (== '\n') text in line : maybe [] (lines . snd) (uncons rest)
 words text = case break isSpace (snd (span isSpace text)) of (word, rest) -> if null word then [] else word : words rest
+
+head :: Text -> Char
+head = maybe (error "Data.Text.Lazy.head: empty input") fst . uncons
+
+splitAt :: Int64 -> Text -> (Text, Text)
+splitAt n text | n <= 0 = (empty, text)
+splitAt _ (Chunks []) = (empty, empty)
+splitAt n (Chunks (chunk : later))
+  | Strict.null back =
+      let (Chunks more, rest) = splitAt (n - fromIntegral (Strict.length chunk)) (Chunks later)
+       in (Chunks (chunk : more), rest)
+  | otherwise = (Chunks [front], Chunks (back : later))
+  where
+    (front, back) = Strict.splitAt (fromIntegral n) chunk
+
+take, drop :: Int64 -> Text -> Text
+take n = fst . splitAt n
+drop n = snd . splitAt n
+
+takeWhile, dropWhile :: (Char -> Bool) -> Text -> Text
+takeWhile keep = fst . span keep
+dropWhile skip = snd . span skip
+
+foldl' :: (a -> Char -> a) -> a -> Text -> a
+foldl' f start = List.foldl' (Strict.foldl' f) start . toChunks
+
+foldr :: (Char -> a -> a) -> a -> Text -> a
+foldr f end = List.foldr f end . unpack
+
+all, any :: (Char -> Bool) -> Text -> Bool
+all holds = List.all (Strict.all holds) . toChunks
+any holds = List.any (Strict.any holds) . toChunks
+
+isPrefixOf :: Text -> Text -> Bool
+isPrefixOf start text = unpack start `List.isPrefixOf` unpack text
+
+toLower, toUpper, toCaseFold :: Text -> Text
+toLower = Chunks . List.map Strict.toLower . toChunks
+toUpper = Chunks . List.map Strict.toUpper . toChunks
+toCaseFold = Chunks . List.map Strict.toCaseFold . toChunks

@@ -3,31 +3,34 @@ module Data.ByteString.Lazy.Char8
   ( ByteString
     -- * Building
   , empty, singleton, pack, unpack, fromStrict, toStrict, fromChunks, toChunks, cons, snoc, append, concat, intercalate
-  , map, filter, unlines, unwords
+  , map, filter, unlines, unwords, replicate, reverse, copy
     -- * Looking
-  , null, length, head, tail, uncons, index, count, foldl', foldr, isPrefixOf
+  , null, length, head, tail, uncons, index, count, foldl', foldr, isPrefixOf, last, elem, all, any
     -- * Parts
   , take, drop, splitAt, takeWhile, dropWhile, span, break, split, lines, words
     -- * Numbers
   , readInt, readInteger
     -- * Input and output
-  , getContents, readFile, interact, putStr, putStrLn, hPut, hPutStr, writeFile, appendFile
+  , getContents, readFile, interact, putStr, putStrLn, hGetContents, hPut, hPutStr, writeFile, appendFile
   ) where
 
 import Data.Bifunctor (first)
 import qualified Data.ByteString.Char8 as Strict
 import Data.ByteString.Lazy hiding
-  (cons, count, filter, foldl', foldr, index, map, pack, singleton, snoc, uncons, unpack)
+  ( all, any, break, cons, count, dropWhile, elem, filter, foldl', foldr, head, index, last, map, pack, replicate
+  , singleton, snoc, span, takeWhile, uncons, unpack
+  )
 import qualified Data.ByteString.Lazy as Bytes
 import Data.Char (isDigit, isSpace)
 import Data.Int (Int64)
 import qualified Data.List as List
 import Data.Word (Word8)
 import Lazuli.Base (IsString (..), Located)
-import Lazuli.Chunks (ByteString (..))
+import Lazuli.Chunks (ByteString (..), spanChunks)
 import Prelude hiding
-  ( appendFile, break, concat, drop, dropWhile, filter, foldr, getContents, head, interact, length, lines, map, null
-  , putStr, putStrLn, readFile, span, splitAt, tail, take, takeWhile, unlines, unwords, words, writeFile
+  ( all, any, appendFile, break, concat, drop, dropWhile, elem, filter, foldr, getContents, head, interact, last, length
+  , lines, map, null, putStr, putStrLn, readFile, replicate, reverse, span, splitAt, tail, take, takeWhile, unlines
+  , unwords, words, writeFile
   )
 
 infixr 5 `cons`
@@ -52,9 +55,6 @@ cons = append . singleton
 snoc :: ByteString -> Char -> ByteString
 snoc text = append text . singleton
 
-intercalate :: ByteString -> [ByteString] -> ByteString
-intercalate between = concat . List.intersperse between
-
 map :: (Char -> Char) -> ByteString -> ByteString
 map f = fromChunks . List.map (Strict.map f) . toChunks
 
@@ -72,9 +72,6 @@ uncons text = fmap (first toChar) (Bytes.uncons text)
 head :: Located => ByteString -> Char
 head = maybe (error "Data.ByteString.Lazy.head: empty ByteString") fst . uncons
 
-tail :: Located => ByteString -> ByteString
-tail = maybe (error "Data.ByteString.Lazy.tail: empty ByteString") snd . uncons
-
 index :: Located => ByteString -> Int64 -> Char
 index text = toChar . Bytes.index text
 
@@ -88,20 +85,24 @@ foldl' f start text = List.foldl' (Strict.foldl' f) start (toChunks text)
 foldr :: (Char -> a -> a) -> a -> ByteString -> a
 foldr f end = List.foldr f end . unpack
 
-isPrefixOf :: ByteString -> ByteString -> Bool
-isPrefixOf a b = unpack a `List.isPrefixOf` unpack b
-
 span, break :: (Char -> Bool) -> ByteString -> (ByteString, ByteString)
 {-# INLINE span #-}
-span p = go . toChunks
-  where
-    go [] = (empty, empty)
-    go (chunk : rest) = case Strict.span p chunk of
-      (before, after)
-        | Strict.null after -> let (more, end) = go rest in (Chunks (chunk : toChunks more), end)
-        | otherwise -> (fromStrict before, Chunks (after : rest))
+span p = spanChunks (Strict.span p)
 {-# INLINE break #-}
 break p = span (not . p)
+
+all, any :: (Char -> Bool) -> ByteString -> Bool
+all p = List.all (Strict.all p) . toChunks
+any p = List.any (Strict.any p) . toChunks
+
+elem :: Char -> ByteString -> Bool
+elem c = List.any (Strict.elem c) . toChunks
+
+last :: Located => ByteString -> Char
+last = toChar . Bytes.last
+
+replicate :: Int64 -> Char -> ByteString
+replicate n = Bytes.replicate n . fromIntegral . fromEnum
 
 takeWhile, dropWhile :: (Char -> Bool) -> ByteString -> ByteString
 takeWhile p = fst . span p

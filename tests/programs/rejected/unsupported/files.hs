@@ -1,4 +1,4 @@
 import System.IO
 
 main :: IO ()
-main = withFile "input" ReadMode hClose
+main = withFile "input" ReadWriteMode hClose

@@ -1,7 +1,7 @@
 -- | The lazy state transformer.
 module Control.Monad.Trans.State.Lazy
   ( StateT (..), State, runState, evalState, execState, mapState, withState, evalStateT, execStateT, mapStateT
-  , withStateT, state, get, put, modify, modify', gets
+  , withStateT, state, get, put, modify, modify', gets, liftCallCC'
   ) where
 
 import qualified Control.Monad.State.Class as Any
@@ -70,3 +70,7 @@ modify' = Any.modify'
 gets :: Monad m => (s -> a) -> StateT s m a
 {-# INLINE gets #-}
 gets = Any.gets
+
+liftCallCC' ::
+  ((((a, s) -> m (b, s)) -> m (a, s)) -> m (a, s)) -> ((a -> StateT s m b) -> StateT s m a) -> StateT s m a
+liftCallCC' inner f = StateT (\s -> inner (\exit -> runStateT (f (\x -> StateT (\now -> exit (x, now)))) s))
