@@ -1,4 +1,5 @@
 // The program `lazuli`. Results go to standard output, and everything else to standard error.
+#include <absl/strings/ascii.h>
 #include <openssl/crypto.h>
 
 #include <algorithm>
@@ -29,15 +30,24 @@ std::string refuse_url(const std::string& path) {
   return path + " is a URL, and this takes a path on this machine";
 }
 
-// The system would take s3://bucket for a relative path, and a folder named "s3:" would be made.
-void refuse_urls_as_paths(CLI::App& command) {
+std::string without_leading_zeros(std::string number) {
+  const size_t first = number.starts_with('-') || number.starts_with('+') ? 1 : 0;
+  while (number[first] == '0' && absl::ascii_isdigit(number[first + 1])) number.erase(first, 1);
+  return number;
+}
+
+// The system would take s3://bucket for a relative path, and a folder named "s3:" would be made. The parser
+// would take 010 for 8.
+void screen_values(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
     const std::string value = option->nonpositional() ? option->get_type_name() : option->get_name();
     // Unlike a check, a transformation comes before the option's own, which may make the path absolute.
     if (value.starts_with("DIR") || value.starts_with("FILE") || value.starts_with("PATH"))
       option->transform(CLI::Validator(refuse_url, ""));
+    if (value == "N" || value == "T" || value.starts_with("N:") || value.starts_with("T:"))
+      option->transform(without_leading_zeros);
   }
-  for (CLI::App* inner : command.get_subcommands({})) refuse_urls_as_paths(*inner);
+  for (CLI::App* inner : command.get_subcommands({})) screen_values(*inner);
 }
 
 void add_commands(CLI::App& app, const Arguments& arguments) {
@@ -59,7 +69,7 @@ void add_commands(CLI::App& app, const Arguments& arguments) {
   add_user_commands(app);
   add_backup_commands(app);
   add_completion_command(app);
-  refuse_urls_as_paths(app);
+  screen_values(app);
   app.footer(kFooter);
 }
 

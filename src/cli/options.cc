@@ -29,6 +29,22 @@ size_t read_standard_input(std::span<char> buffer) {
   throw Error("cannot read the input: {}", system_reason());
 }
 
+// The parser's own conversion takes no fraction, and reads a leading zero as octal. So it gets only the unit.
+std::string size_in_bytes(const std::string& text) {
+  char* rest = nullptr;
+  const long double number = std::strtold(text.c_str(), &rest);
+  std::string unit = std::string("1 ") + rest;
+  const bool is_size =
+      rest != text.c_str() &&
+      std::ranges::all_of(std::string_view(rest),
+                          [](char letter) { return absl::ascii_isalpha(letter) || letter == ' '; }) &&
+      CLI::AsSizeValue(/*kb_is_1000=*/false)(unit).empty();
+  const long double bytes = is_size ? std::ceil(number * std::stold(unit)) : -1;
+  if (!(number >= 0 && bytes >= 0 && bytes < 0x1p64L))
+    throw CLI::ValidationError(text + " is not a size, such as 512M or 1.5G");
+  return std::to_string(static_cast<uint64_t>(bytes));
+}
+
 }  // namespace
 
 void ClusterOption::add_to(CLI::App& parser) {
@@ -274,9 +290,9 @@ CLI::Validator number_between(double least, double most) {
 
 CLI::Option* add_size_option(CLI::App& parser, const std::string& name, uint64_t& bytes,
                              const std::string& help) {
-  return parser.add_option(name, bytes, help + ", such as 512M or 4G")
+  return parser.add_option(name, bytes, help + ", such as 512M or 1.5G")
       ->type_name("SIZE")
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""));
+      ->transform(size_in_bytes);
 }
 
 CLI::Option* add_node_count_option(CLI::App& parser, size_t& count, const std::string& help) {
