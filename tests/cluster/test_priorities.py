@@ -70,6 +70,21 @@ def test_a_quota_counts_lists_of_files(cluster, program, tmp_path):
     cluster.ok("user", "set", "lister", "--quota=100K")
     user.ok("release", held)
     assert "quota" in user.fails(1, "result", "--wait", held)
+    user.ok("prune", "--older-than=0")
+    cluster.ok("user", "set", "lister", "--quota=0.5M")
+    assert "has a quota of 512 KiB" in user.fails(1, "run", source)
+
+
+def test_numbers_are_decimal_and_sizes_may_have_fractions(cluster, program):
+    source = program("main = pure ()\n")
+    for text, priority in (("010", 10), ("-08", -8), ("00", 0)):
+        assert cluster.status(cluster.submit(f"--priority={text}", source))["priority"] == priority
+    for text, size in (("1.5G", 3 << 29), ("010k", 10240), ("2 MiB", 2 << 20), ("18446744073709551615", 2 ** 64 - 1)):
+        cluster.ok("user", "set", "sized", f"--quota={text}")
+        users = {user["name"]: user for user in json.loads(cluster.ok("user", "list", "--json"))}
+        assert users["sized"]["quota_bytes"] == size
+    for text in ("", "G", "-1", "1.5.5G", "1 2", "1X", "nan", "inf", "16E"):
+        assert "--quota" in cluster.fails(2, "user", "set", "sized", f"--quota={text}")
 
 
 def test_a_held_job_has_no_worker_and_keeps_its_progress(make_cluster, program):

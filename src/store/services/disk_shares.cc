@@ -17,6 +17,19 @@ constexpr Duration kWatchInterval = 250ms;
 // The key and the checksum, in the table and in its index.
 constexpr uint64_t kRecordOverheadBytes = 200;
 
+std::optional<Outcome> failure_of(const std::function<void()>& check) {
+  try {
+    check();
+    return std::nullopt;
+  } catch (const StoreError& error) {
+    if (error.worth_retrying()) throw;
+    Outcome failure;
+    failure.set_kind(Outcome::CLUSTER_FAILURE);
+    failure.set_error(fmt::format("{}: {}", kOutOfDiskMessage, error.what()));
+    return failure;
+  }
+}
+
 }  // namespace
 
 DiskShares::DiskShares(Executor& executor, Ledger& ledger, const Merger& merger, Allowances& allowances)
@@ -64,23 +77,18 @@ void DiskShares::require_room_for_job(const Hash& job) {
 }
 
 std::optional<Outcome> DiskShares::excess_of(const Hash& job) {
-  try {
-    require_room_for_job(job);
-    return std::nullopt;
-  } catch (const StoreError& error) {
-    if (error.worth_retrying()) throw;
-    Outcome failure;
-    failure.set_kind(Outcome::CLUSTER_FAILURE);
-    failure.set_error(fmt::format("{}: {}", kOutOfDiskMessage, error.what()));
-    return failure;
-  }
+  return failure_of([&] { require_room_for_job(job); });
 }
 
-std::optional<Outcome> DiskShares::excess_over_quota(const Hash& job) {
+std::optional<Outcome> DiskShares::excess_over_quota(const Hash& job, uint64_t more_bytes) {
   read_page();
   const Account* owner = owner_of(job);
-  if (owner == nullptr || !allowances_.quota_of(owner->first) || is_within_share(*owner)) return std::nullopt;
-  return excess_of(job);
+  if (owner == nullptr || !allowances_.quota_of(owner->first) || is_within_share(*owner, more_bytes))
+    return std::nullopt;
+  return failure_of([&] {
+    require_room_for_job(job);
+    check(*owner, more_bytes);
+  });
 }
 
 // The next try may go to another replica, so it is no use waiting for that.

@@ -34,8 +34,8 @@ class DiskShares {
   std::optional<Outcome> excess_of(const Hash& job);
 
   // The same, but only for a quota. Several chunks are checked before any is counted, so a result needs this
-  // too.
-  std::optional<Outcome> excess_over_quota(const Hash& job);
+  // too. `more_bytes` are about to be stored.
+  std::optional<Outcome> excess_over_quota(const Hash& job, uint64_t more_bytes);
 
   // Has the log read soon.
   void on_stored() { resting_.set(true); }

@@ -226,7 +226,8 @@ Task<Reply> JobService::save(const Save& request) {
   if (is_row(id)) co_await require_room_for_rows(id);
   std::optional<Outcome> failure;
   const Manifest& result = request.outcome().result();
-  if (!result.chunks().empty() || result.has_written()) failure = shares_.excess_over_quota(id);
+  if (!result.chunks().empty() || result.has_written())
+    failure = shares_.excess_over_quota(id, result.ByteSizeLong());
   if (failure) *failure->mutable_stats() = request.outcome().stats();
   co_await settle(quorum_, id, failure.value_or(request.outcome()), request.attempt());
   co_return co_await witnesses_.copy_of(id);

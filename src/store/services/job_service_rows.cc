@@ -7,6 +7,8 @@ namespace lazuli::store {
 namespace {
 
 constexpr uint64_t kReplyBytes = uint64_t{2} << 20;
+// Two tails, and a short list of files. A longer one is checked against the quota.
+constexpr size_t kMostUncheckedBytes = 4 * kMaxTailBytes;
 
 }  // namespace
 
@@ -140,7 +142,8 @@ Task<> JobService::save_rows(const SaveRows& request) {
     if (last != nullptr && outcome_kind(*last) != Outcome::NONE) {
       records.push_back(*last);
     } else if (save.outcome().kind() < Outcome::PROGRAM_FAILURE ||
-               !all_chunks(save.outcome().result()).empty()) {
+               !all_chunks(save.outcome().result()).empty() ||
+               save.outcome().result().ByteSizeLong() > kMostUncheckedBytes) {
       unusual.push_back(&save);
     } else {
       records.push_back(outcome_record(row, last == nullptr ? 0 : round_of(*last), save.outcome()));
