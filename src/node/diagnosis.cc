@@ -194,6 +194,14 @@ void suggest_table(const store::Stats& stats, const Capacity& capacity, std::vec
       "`Control.Parallel.Table` exchanges them far more cheaply");
 }
 
+// Samples go by a thunk's code, so they also blame the lists that a search makes and drops, once one of those
+// has been copied. A table of cheap entries is kept, and grows by at least this much.
+bool could_hold_table(const store::Stats& stats) {
+  constexpr double kLeastBytesPerSecond = 1 << 20;
+  return static_cast<double>(stats.peak_live_bytes()) >=
+         kLeastBytesPerSecond * counter(stats, "repeated_seconds");
+}
+
 }  // namespace
 
 std::vector<std::string> explain_speedup(const wire::Tally& total, const store::Stats& root, size_t nodes,
@@ -204,7 +212,7 @@ std::vector<std::string> explain_speedup(const wire::Tally& total, const store::
   if (stats.run_seconds() < kShortestExplainedSeconds) return {};
   // Every thread is busy, so nothing else would show it. Samples miss some of it.
   if (const double share = counter(stats, "repeated_seconds") / work_seconds;
-      share > 3 * kNotable && nodes > 1) {
+      share > 3 * kNotable && nodes > 1 && could_hold_table(stats)) {
     return {
         fmt::format("each node filled a shared lazy table for itself, which took {:.0f}% of the evaluation: "
                     "fill it first, with sparks that each take a part",

@@ -28,5 +28,20 @@ TEST(Diagnosis, ARetreatDoesNotHideASequentialStretch) {
               ElementsAre(StartsWith("spreading did not pay"), StartsWith("a sequential stretch")));
 }
 
+TEST(Diagnosis, RepeatedWorkIsBlamedOnATableOnlyIfSomethingWasKept) {
+  wire::Tally tally;
+  store::Stats& stats = *tally.mutable_stats();
+  stats.set_run_seconds(2);
+  stats.set_cpu_seconds(8);
+  for (const char* name : {"threads", "nodes_with_code", "repeated_seconds"})
+    (*stats.mutable_more())[name] = 4;
+  (*stats.mutable_more())["work_seconds"] = 8;
+  stats.set_peak_live_bytes(800'000);
+  EXPECT_THAT(explain_speedup(tally, stats, 4, {}), ElementsAre());
+  stats.set_peak_live_bytes(80'000'000);
+  EXPECT_THAT(explain_speedup(tally, stats, 4, {}),
+              ElementsAre(StartsWith("each node filled a shared lazy table")));
+}
+
 }  // namespace
 }  // namespace lazuli::node
