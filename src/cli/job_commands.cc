@@ -158,11 +158,14 @@ std::map<std::string, store::JobState> states_by_name() {
 }
 
 void list(const ListOptions& query) {
-  store::JobFilter filter{.user = query.user, .label = query.label, .last = query.last};
+  store::JobFilter filter{
+      .user = query.user, .label = query.label, .last = query.last, .is_brief = !query.json};
   for (const std::string& name : query.states) filter.states.push_back(states_by_name().at(name));
   const store::JobList found = store::Client(query.cluster.load()).list(filter);
   if (query.ids) {
-    for (const store::JobStatus& job : found.jobs) print(Hash::from_bytes(job.id()).hex() + '\n');
+    std::string lines;
+    for (const store::JobStatus& job : found.jobs) lines += Hash::from_bytes(job.id()).hex() + '\n';
+    print(lines);
   } else if (query.json) {
     Json jobs = Json::array();
     for (const store::JobStatus& job : found.jobs) jobs.push_back(status_json(job));

@@ -44,7 +44,8 @@ struct JobFilter {
   std::optional<std::string> user;
   std::optional<std::string> label;
   std::vector<JobState> states;
-  size_t last = 0;  // Only so many of the newest, unless it is 0.
+  size_t last = 0;        // Only so many of the newest, unless it is 0.
+  bool is_brief = false;  // Of a finished job's counters, only `run_seconds` is wanted.
 };
 
 struct NodeList {

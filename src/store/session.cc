@@ -317,6 +317,7 @@ Task<JobList> Session::list(JobFilter filter) {
   Page& wanted = *request.mutable_list_jobs();
   wanted.set_id_prefix(filter.id_prefix);
   wanted.set_key(filter.key);
+  wanted.set_is_brief(filter.is_brief);
   if (filter.user) wanted.set_user(*filter.user);
   if (filter.label) wanted.set_label(*filter.label);
   for (const JobState state : filter.states) wanted.add_states(state);
@@ -330,7 +331,7 @@ Task<JobList> Session::list(JobFilter filter) {
       caller_.move_on();
       page = co_await ask(request);
     }
-    list.jobs.insert(list.jobs.end(), page.jobs().begin(), page.jobs().end());
+    std::ranges::move(*page.mutable_jobs(), std::back_inserter(list.jobs));
     list.complete = list.complete && !page.incomplete();
     list.users_of_deleted.insert(page.users_of_deleted().begin(), page.users_of_deleted().end());
     list.ids_of_deleted.insert(page.ids_of_deleted().begin(), page.ids_of_deleted().end());
@@ -363,7 +364,7 @@ Task<size_t> Session::prune(Duration age) {
   const Reply clocks = co_await ask(std::move(request));
   const uint64_t now_ms = std::min<uint64_t>(clocks.standing().unix_ms(), date_() / 1ms);
   size_t removed = 0;
-  const JobList listed = co_await list();
+  const JobList listed = co_await list({.is_brief = true});
   for (const JobStatus& job : listed.jobs) {
     const uint64_t since_ms = job.aged_from_unix_ms() != 0 ? job.aged_from_unix_ms() : clocks.epoch_unix_ms();
     const bool is_old =

@@ -14,6 +14,18 @@ bool wants(const Page& page, JobState state) {
   return page.states().empty() || std::ranges::count(page.states(), state) > 0;
 }
 
+std::optional<Outcome> brief_outcome_in(const Record* record) {
+  if (record == nullptr || outcome_kind(*record) == Outcome::NONE) return std::nullopt;
+  auto brief = decode<BriefOutcome>(record->value());
+  Outcome outcome;
+  outcome.set_kind(brief.kind());
+  outcome.mutable_result()->Swap(brief.mutable_result());
+  outcome.set_error(brief.error());
+  outcome.mutable_stats()->set_run_seconds(brief.stats().run_seconds());
+  outcome.set_root(brief.root());
+  return outcome;
+}
+
 // What the next page has in `after`.
 std::string cursor_at(const JobIndex::Place& place) {
   ByteWriter out;
@@ -102,8 +114,9 @@ Task<Reply> JobService::list(const net::Identity& identity, const Page& page) {
     const auto job = ledger_.get_as<JobRecord>(key_of(Kind::kJob, id));
     if (!job || !may_see(identity, *job)) continue;
     const std::optional<Record> stored = ledger_.get(key_of(Kind::kOutcome, id));
-    const std::optional<Outcome> outcome = outcome_in(stored ? &*stored : nullptr);
-    const auto lease = ledger_.get_as<Lease>(key_of(Kind::kLease, id));
+    const std::optional<Outcome> outcome =
+        (page.is_brief() ? brief_outcome_in : outcome_in)(stored ? &*stored : nullptr);
+    const auto lease = outcome ? std::nullopt : ledger_.get_as<Lease>(key_of(Kind::kLease, id));
     // Those reads may have met its deletion.
     if (ledger_.has(Kind::kTombstone, id)) continue;
     if (stored && !ledger_.is_shared(stored->key())) unshared.push_back(*stored);
