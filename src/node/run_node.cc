@@ -17,11 +17,11 @@
 #include "node/crash_record.h"
 #include "node/node.h"
 #include "node/worker_processes.h"
+#include "worker/shared_memory.h"
 
 namespace lazuli::node {
 namespace {
 
-constexpr size_t kKeptMessageBytes = size_t{8} << 20;
 constexpr size_t kReserveBytes = size_t{32} << 20;
 constexpr Duration kShortageInterval = 1s;
 // For tasks that are not worth a hand-over to end by themselves.
@@ -139,10 +139,10 @@ NodeCounters counters_of(const Node& node) {
 }  // namespace
 
 void run_node(const NodeOptions& options, Zygote& zygote) {
-  keep_freed_pages(kKeptMessageBytes);
+  keep_freed_pages(2 * worker::SharedMemory::bytes_for(options.threads));
   MemoryReserve::keep(kReserveBytes, net::StopSignals::is_raised);
   MemoryReserve::share_with_threads();
-  WorkerProcesses workers(zygote, net::kServerStuckAfter, options.data_dir);
+  WorkerProcesses workers(zygote, options.threads, net::kServerStuckAfter, options.data_dir);
   const auto transport = net::SocketTransport::open({.credential = options.config.credential,
                                                      .listen = options.listen,
                                                      .emulation = options.emulation,

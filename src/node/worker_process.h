@@ -69,7 +69,7 @@ class WorkerProcess : public WorkerLink {
   std::string name_;
   size_t most_bytes_;
   // These three are here until the zygote has them.
-  Descriptor memory_ = worker::SharedMemory::make_file();
+  Descriptor memory_;
   Descriptor disk_;
   Descriptor log_end_;
   worker::SharedMemory shared_{memory_};

@@ -9,6 +9,7 @@
 #include "code/object.h"
 #include "table/entries.h"
 #include "table/mailbox.h"
+#include "table/spares.h"
 
 namespace lazuli::table {
 
@@ -26,6 +27,11 @@ enum class Asker : uint8_t {
   kMaker,   // Between the two rounds.
   kMender,  // It would have the sources post again.
   kMended,  // It has done so.
+  // The rest are about a target's past, and give the exchange before in place of a number of blocks. See Note
+  // [Spares of the past].
+  kHeir,    // It may be in spares, elsewhere.
+  kKeeper,  // It could post it again.
+  kIdler,   // It has nothing new, so its result is the one before, and only that one's spares count.
 };
 enum class Fate : uint8_t { kHere, kPostAgain, kElsewhere };
 
@@ -37,6 +43,8 @@ class Courier {
   // After kNotYet the caller evaluates one, and asks again.
   // After anything else but kPlaced it makes ordinary sparks of them.
   virtual Value place(Value thunks, uint64_t exchange, Role role) = 0;
+  // Whether this node has placed an exchange's sources, in this run.
+  virtual bool has_placed(uint64_t exchange) = 0;
   // The entries are grouped by shard. The wait is for room to post more.
   virtual Value post(const Piece& whole, bool is_last) = 0;
   // Every block has been posted. The wait is for those on their way. A claim of none waits for the sources
@@ -47,10 +55,11 @@ class Courier {
   virtual Value reroute(Value thunk, const Claim& claim, Asker asker) = 0;
   // See Note [Spares].
   virtual bool wants_spare(uint64_t exchange, Zone zone) = 0;
-  virtual Value keep(uint64_t exchange, Zone zone, std::span<const Run> runs) = 0;
+  // After kNotYet, which is only for a past, the caller tries again.
+  virtual Value keep(uint64_t exchange, Spares::Name name, std::span<const Run> runs) = 0;
   virtual void add_lease(Value lease, uint64_t exchange) = 0;
   // The wait is for the zone's spare, which the mailbox then has under the claim's exchange.
-  virtual Value recall(uint64_t exchange, const Claim& claim) = 0;
+  virtual Value recall(uint64_t exchange, uint64_t slot, const Claim& claim) = 0;
 
   virtual void close(uint64_t exchange) = 0;
 };

@@ -56,6 +56,7 @@ struct Zone {
     const Word first = number << 1 << (63 - depth());
     return {first, first | ~Word{0} >> depth()};
   }
+  auto operator<=>(const Zone&) const = default;
 };
 
 inline constexpr size_t kHeadWords = 3;

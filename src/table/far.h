@@ -1,5 +1,5 @@
 // A box that stays on its node until a task elsewhere enters it. Packets mention it, and never copy it
-// unasked, so a node can pass a shard on without touching its data.
+// unasked or ahead, so a node can pass a shard on without touching its data.
 #pragma once
 
 #include "code/object.h"
@@ -10,5 +10,9 @@ namespace lazuli::table {
 inline constexpr Header kFar = Header::make(Kind::Constructor, 0xffffff, 1);
 
 constexpr bool is_far(Header header) { return header.unmarked() == kFar; }
+inline bool is_far(Value value) {
+  value = follow(value);
+  return value.is_evaluated() && !value.is_immediate() && is_far(value.header());
+}
 
 }  // namespace lazuli::table

@@ -105,9 +105,10 @@ uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
     case Primitive::SpareKeep:
       return box(heap_, keep(Value{a}, Value{b}));
     case Primitive::SpareRecall: {
-      // The label is a claim, and the exchange that made the spare.
+      // The label is a claim, the exchange that made the spare, and its slot.
       const std::span<const Word> label = words_of(Value{a});
-      return box(heap_, courier_ != nullptr ? courier_->recall(label[3], claim_of(label)) : Value{});
+      return box(heap_,
+                 courier_ != nullptr ? courier_->recall(label[3], label[4], claim_of(label)) : Value{});
     }
     case Primitive::LevelNote:
       note_level(a, b);
@@ -167,15 +168,16 @@ Value Service::place(Value thunks, uint64_t exchange, Role role) {
   return courier_ == nullptr ? Value{} : courier_->place(thunks, exchange, role);
 }
 
-// The label is a claim and an Asker. A snapshot has no mail, so an exchange of an earlier run must post
+// The label is a claim and an Asker. A snapshot has no mail, so sources of an earlier run must post
 // again.
 Fate Service::fate(std::span<const Word> label) {
   if (courier_ == nullptr) return Fate::kHere;
   const auto asker = static_cast<Asker>(label[3]);
-  const Fate fate = asker == Asker::kMaker && !exchanges_.has_made(label[0] / (kRoleMask + 1))
+  const Fate fate = asker == Asker::kMaker && !exchanges_.has_made(label[0] / (kRoleMask + 1)) &&
+                            !courier_->has_placed(label[0])
                         ? Fate::kPostAgain
                         : courier_->fate(claim_of(label), asker);
-  if (fate != Fate::kHere) ++misses_;
+  if (fate != Fate::kHere && asker < Asker::kHeir) ++misses_;
   return fate;
 }
 
@@ -195,12 +197,12 @@ Value Service::post(Value entries, Value label) {
   return {};
 }
 
-// The label is the exchange and the zone.
+// The label is the exchange, the zone and the slot.
 Value Service::keep(Value blocks, Value label) {
   const Claim claim = claim_of(words_of(label));
   if (courier_ == nullptr || !courier_->wants_spare(claim.exchange, claim.zone)) return {};
   const std::optional<Runs> runs = runs_of(blocks);
-  return runs ? courier_->keep(claim.exchange, claim.zone, *runs) : Value{};
+  return runs ? courier_->keep(claim.exchange, {claim.zone, words_of(label)[2]}, *runs) : Value{};
 }
 
 // The label is a claim, the first piece to take, what to do with repeats, and whether it is for a spare.

@@ -5,13 +5,12 @@
 namespace lazuli::table {
 
 // A spare that is posted again is the same, so a part is needed only if it is the next.
-bool Spares::keep(uint64_t exchange, Zone zone, std::string bytes, Part part) {
+bool Spares::keep(uint64_t exchange, Name name, std::string bytes, Part part) {
   give_way();
   Sheet sheet(stock_, std::move(bytes));
   if (stock_.is_tight()) sheet.move_to_disk();
   const std::scoped_lock lock(mutex_);
-  Spare& spare =
-      shelves_[exchange].try_emplace(zone.number, Spare{{}, part.count, part.head_bytes}).first->second;
+  Spare& spare = shelves_[exchange].try_emplace(name, Spare{{}, part.count, part.head_bytes}).first->second;
   if (spare.sheets.size() == part.number && spare.count == part.count)
     spare.sheets.push_back(std::move(sheet));
   for (auto shelf = shelves_.begin(); stock_.is_over() && shelf != shelves_.end(); ++shelf)
@@ -19,11 +18,11 @@ bool Spares::keep(uint64_t exchange, Zone zone, std::string bytes, Part part) {
   return part.number + 1 == part.count;
 }
 
-Letter Spares::find(uint64_t exchange, Zone zone) {
+Letter Spares::find(uint64_t exchange, Name name) {
   const std::scoped_lock lock(mutex_);
   const auto shelf = shelves_.find(exchange);
-  if (shelf == shelves_.end() || !shelf->second.contains(zone.number)) return {};
-  const Spare& spare = shelf->second.at(zone.number);
+  if (shelf == shelves_.end() || !shelf->second.contains(name)) return {};
+  const Spare& spare = shelf->second.at(name);
   if (spare.sheets.size() != spare.count) return {};
   Letter letter;
   for (const Sheet& sheet : spare.sheets) {

@@ -6,6 +6,13 @@
 // that is evaluated again, and finds its mail gone, asks for that before it turns to the outboxes. The copies
 // of an exchange are kept for as long as its *lease* lives, which is a heap object that the tables made from
 // it point to.
+//
+// Note [Spares of the past]
+// A shard of `levels` also has the states that it has seen, which its recipe finds by way of every earlier
+// level's spare. One lost partner breaks that chain for good, and a snapshot has none of it. So an owner
+// notes which partners the chain rests on. If one is lost, or the shard has come from elsewhere, its next
+// target also posts each trie of those states. A recipe asks for these first, and then needs no earlier
+// level.
 #pragma once
 
 #include <cstdint>
@@ -24,6 +31,13 @@ class Spares {
   // Beyond the limit it drops the oldest for which the disk has no room.
   explicit Spares(size_t limit_bytes, Disk* disk = nullptr) : stock_{limit_bytes, disk} {}
 
+  // Within its exchange. Slot 0 has the target's result, and those from 1 on its past.
+  struct Name {
+    Zone zone;
+    uint64_t slot = 0;
+
+    auto operator<=>(const Name&) const = default;
+  };
   // A spare comes in parts, in order. Each one's bytes may have a head that is no part of it.
   struct Part {
     size_t number = 0;
@@ -32,9 +46,9 @@ class Spares {
   };
 
   // Returns whether that was its last part.
-  bool keep(uint64_t exchange, Zone zone, std::string bytes, Part part);
+  bool keep(uint64_t exchange, Name name, std::string bytes, Part part);
   // Empty if there is none.
-  Letter find(uint64_t exchange, Zone zone);
+  Letter find(uint64_t exchange, Name name);
   void forget(uint64_t exchange);
   // Moves all to the disk, and drops those for which that fails.
   void shed();
@@ -50,7 +64,7 @@ class Spares {
     size_t count = 0;
     size_t head_bytes = 0;
   };
-  using Shelf = std::map<uint64_t, Spare>;  // By zone.
+  using Shelf = std::map<Name, Spare>;
 
   static void shed(Shelf& shelf);
 

@@ -78,6 +78,7 @@ void Evaluation::count(wire::Tally& tally) {
   more("table_inquiries", courier_.inquiries());
   more("table_bytes_sent", courier_.bytes_sent());
   more("table_spares_recalled", courier_.spares_recalled());
+  more("table_pasts_posted", courier_.pasts_posted());
   more("table_spares_lost", courier_.spares_lost());
   more("table_sources_shared", courier_.sources_shared());
   more("table_mail_missed", machine_.tables().misses());

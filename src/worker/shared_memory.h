@@ -58,8 +58,11 @@ class SharedMemory {
     Ring::Positions to_node;
   };
 
+  // A ring passes no more than its size in each round of the loop. With many threads a round can take 10 ms,
+  // since a pause waits for all. With few, a small ring stays in the cache.
+  static constexpr size_t bytes_for(size_t threads) { return size_t{threads < 8 ? 4U : 32U} << 20; }
   // Its size is sealed, so no access to it can fault. These two throw Error.
-  static Descriptor make_file();
+  static Descriptor make_file(size_t threads);
   explicit SharedMemory(const Descriptor& file);
   SharedMemory(const SharedMemory&) = delete;
   SharedMemory& operator=(const SharedMemory&) = delete;

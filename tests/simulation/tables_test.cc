@@ -1,5 +1,6 @@
 // What tables cost beside other work and after a death, in virtual time.
 #include "node/snapshots/director.h"
+#include "policy/losses.h"
 #include "policy/owner_speeds.h"
 #include "policy/referee.h"
 #include "sched/shards/letters.h"
@@ -137,6 +138,53 @@ TEST(Tables, ALevelThatASnapshotHasCutIsPostedAgain) {
   EXPECT_EQ(store::counter(stats, "rollbacks"), 1);
   EXPECT_GT(store::counter(stats, "table_rounds_repeated"), 0);
   EXPECT_LE(store::counter(stats, "table_rounds_repeated"), 2);
+}
+
+// Five nodes. Each victim is counted from the root, and dies six levels and a delay after the last.
+store::Stats search_struck_at(Duration snapshot_interval, Duration delay,
+                              std::initializer_list<size_t> victims) {
+  spdlog::set_level(spdlog::level::off);
+  const ScopedSwitch no_race(policy::kRace, false);
+  const ScopedSwitch no_retreat(policy::kRetreat, false);
+  const ScopedSwitch no_going_back(policy::kGoingBack, false);
+  static const Program kProgram = program_at("bench/tables/visited/Main.hs", {"4", "24"});
+  Cluster cluster(1,
+                  {.nodes = 5,
+                   .settings = {.snapshots = {.interval = snapshot_interval}, .safe_points_per_run = 20000},
+                   .slice = 1ms},
+                  kProgram);
+  std::set<std::string> closed;
+  cluster.network().set_tap([&](const net::Address&, net::Message& message) {
+    if (message.bytes.starts_with(sched::begin_message(sched::ShardMessage::kClose).view()))
+      closed.insert(message.bytes);
+  });
+  cluster.submit();
+  for (const size_t victim : victims) {
+    closed.clear();
+    cluster.run_until_answered(kNever, [&] { return closed.size() >= 6; });
+    EXPECT_EQ(closed.size(), 6);
+    cluster.network().run_for(delay);
+    size_t index = cluster.root().value_or(0);
+    for (size_t left = victim; left > 0; left -= cluster.network().alive(cluster.address(index)) ? 1 : 0)
+      index = (index + 1) % 5;
+    cluster.network().crash(cluster.address(index));
+  }
+  EXPECT_TRUE(cluster.run_until_answered(cluster.network().now() + 1h));
+  EXPECT_EQ(cluster.answer().output, "(3072528,54)\n");
+  EXPECT_EQ(store::counter(cluster.status().stats(), "table_spares_lost"), 0);
+  EXPECT_GT(store::counter(cluster.status().stats(), "table_spares_recalled"), 0);
+  return cluster.status().stats();
+}
+
+// Each victim has kept spares for the next, or taken over shards from the last.
+TEST(Tables, ASearchOutlivesOneDeathAfterAnother) {
+  EXPECT_EQ(later_runs(search_struck_at(1h, 10ms, {3, 2, 1})), 0);
+}
+
+TEST(Tables, ASearchHasSparesAgainAfterARestore) {
+  const store::Stats stats = search_struck_at(5ms, 0ms, {0, 1});
+  EXPECT_EQ(store::counter(stats, "rollbacks"), 1);
+  EXPECT_EQ(later_runs(stats), 1);
 }
 
 // A letter takes several seconds. The other nodes join between a level's targets and the guess after them.

@@ -183,15 +183,15 @@ member k table = isJust (place k table)
 -- | In the order of a fixed hash.
 toList :: (Key k, Key v) => Table k v -> [(k, v)]
 {-# INLINE toList #-}
-toList (Table _ trie _) = entries (apply (,)) (spans rootZone trie)
+toList (Table _ trie _) = entries (apply (,)) (allSpans trie)
 
 keys :: (Key k, Key v) => Table k v -> [k]
 {-# INLINE keys #-}
-keys (Table _ trie _) = entries keyAt (spans rootZone trie)
+keys (Table _ trie _) = entries keyAt (allSpans trie)
 
 elems :: (Key k, Key v) => Table k v -> [v]
 {-# INLINE elems #-}
-elems (Table _ trie _) = entries valueAt (spans rootZone trie)
+elems (Table _ trie _) = entries valueAt (allSpans trie)
 
 reduce :: (Key k, Key v) => (a -> a -> a) -> a -> (k -> v -> a) -> Table k v -> a
 {-# INLINE reduce #-}

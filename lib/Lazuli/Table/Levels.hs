@@ -24,7 +24,7 @@ type Expander = [Span] -> Writer Outlet
 
 levels :: Key s => (s -> [s]) -> [s] -> [Table s ()]
 {-# INLINE levels #-}
-levels next starts = levelsWith (\first -> let !box = far [first] in Runs (itemsOf [box]) NoLease) next starts
+levels next starts = levelsWith (\first -> let !box = known [first] in Runs (itemsOf [box]) NoLease noTicket) next starts
 
 -- | Each level is the successors of the last, less that level and the one before.
 levelsUndirected :: Key s => (s -> [s]) -> [s] -> [Table s ()]
@@ -54,11 +54,25 @@ levelsWith pastOf next starts = search layout expand pastOf first
 -- in case a node dies before its spares have left.
 data Seen s = Seen !Int !Int !(Past s) [Sent]
 
--- | Each shard's tries, smallest first, and their leases. Or else just the level before the last.
-data Past s = Runs !(Items (Far [Trie])) !Leases | Previous !(Table s ())
+-- | Each shard's tries, smallest first, their leases, and the last exchange. Or else just the level before the last.
+data Past s = Runs !(Items Known) !Leases !Ticket | Previous !(Table s ())
 
 -- | A shard's new states, and all that it has seen. To enter the second would fetch it.
-data Absorbed = Absorbed !Trie (Far [Trie])
+data Absorbed = Absorbed !Trie Known
+
+-- | A repair brings the outer box to the maker. If that held the tries, the maker would keep a part of them, and could
+-- not repair the rest again, since several levels share them.
+type Known = Far (Far [Trie])
+
+known :: [Trie] -> Known
+known tries = let !inner = far tries in far inner
+
+triesIn :: Known -> [Trie]
+triesIn = near . near
+
+-- | Likewise, so that a lost shard does not pass through the maker.
+absorbed :: Trie -> Known -> Absorbed
+absorbed fresh = Absorbed (stow (stow fresh))
 
 search :: Layout -> Expander -> (Trie -> Past s) -> Trie -> [Table s ()]
 {-# NOINLINE search #-}
@@ -96,17 +110,17 @@ step layout expand earlier@(Seen old total past _) level guess = keeping earlier
         | otherwise = \zone -> absorbing (atOwner inbox) zone (receive KeepOne ticket inbox)
       boxOf shards zone = indexItem shards (shiftRight zone (depth - old) - zoneOf old 0)
       unchanged zone = case past of
-        Runs shards _ | depth == old, Box box <- boxOf shards zone -> Just (Absorbed Empty box)
-        Runs _ _ -> Nothing
-        Previous _ -> let !nothing = far [] in Just (Absorbed Empty nothing)
+        Runs shards _ _ | depth == old, Box box <- boxOf shards zone -> Just (Absorbed Empty box)
+        Runs {} -> Nothing
+        Previous _ -> let !nothing = known [] in Just (Absorbed Empty nothing)
       {-# INLINE absorbing #-}
       absorbing run zone arrive = case past of
-        Runs shards _ -> case boxOf shards zone of Box box -> Box (run zone (absorb old box arrive))
+        Runs shards _ before -> case boxOf shards zone of Box box -> Box (run zone (absorb before ticket old box arrive))
         Previous previous ->
           let !a = viewOf zone level; !b = viewOf zone previous in Box (run zone (absorbBeside a b arrive))
       !inbox = inboxOf ticket sourceDepth level (source layout expand ticket) sent
       !held = case (past, leaseFor ticket inbox) of
-        (Runs _ leases, lease) -> lease <> leases
+        (Runs _ leases _, lease) -> lease <> leases
         (Previous previous, NoLease) -> leasesOf level <> leasesOf previous
         (_, lease) -> lease
       !targets = held `pseq` beginRound (forTargets ticket) depth target
@@ -115,7 +129,9 @@ step layout expand earlier@(Seen old total past _) level guess = keeping earlier
       !results = next `pseq` endRound targets
       !fresh@(Table _ trie _) = assemble depth held [new | Absorbed new _ <- results]
       !seen = case past of
-        Runs _ _ -> Seen depth (total + count trie) (Runs (itemsOf [box | Absorbed _ box <- results]) held) sent
+        Runs _ _ before ->
+          let !boxes = itemsOf [box | Absorbed _ box <- results]
+           in Seen depth (total + count trie) (Runs boxes held (if sourceDepth > 0 then ticket else before)) sent
         Previous _ -> Seen (if isSpread trie then depth else 0) 0 (Previous level) sent
    in (seen, fresh, next)
   where
@@ -153,24 +169,26 @@ type Arrival = Zone -> (Trie -> Trie) -> Trie
 -- | It opens the two levels only if it has to subtract them, so a spare needs neither.
 absorbBeside :: View -> View -> Arrival -> Zone -> Absorbed
 {-# NOINLINE absorbBeside #-}
-absorbBeside level previous arrive zone = Absorbed (stow fresh) none
+absorbBeside level previous arrive zone = absorbed fresh none
   where
     !fresh = arrive zone (\found -> without zone found [open zone previous, open zone level])
-    !none = far []
+    !none = known []
 
--- | What has been seen is that of the zone's ancestor at some depth.
-absorb :: Int -> Far [Trie] -> Arrival -> Zone -> Absorbed
+-- | What has been seen is that of the zone's ancestor at some depth. The first ticket is of the exchange before.
+absorb :: Ticket -> Ticket -> Int -> Known -> Arrival -> Zone -> Absorbed
 {-# NOINLINE absorb #-}
-absorb old box arrive zone = case arrive zone (\found -> without zone found before) of
-  Empty | ancestor == zone -> Absorbed Empty box
+absorb earlier ticket old box arrive zone = case arrive zone (\found -> without zone found before) of
+  Empty | ancestor == zone -> keepingPast earlier ticket zone Nothing (Absorbed Empty box)
   fresh ->
     let !after = age (count fresh + sum (map count before)) (fresh : before)
-        !kept = far after
-     in Absorbed (stow fresh) kept
+        !kept = known after
+     in keepingPast earlier ticket zone (Just before) (absorbed fresh kept)
   where
     ancestor = shiftRight zone (depthOf zone - old)
-    !before = if ancestor == zone then near box else foldr share [] (near box)
-    share trie !rest = let !own = sieved (unite KeepAll zone [open zone (View ancestor trie)]) in own : rest
+    !before = case sparedPast ticket zone of
+      Just tries -> foldr onto [] tries
+      Nothing -> if ancestor == zone then triesIn box else foldr share [] (triesIn box)
+    share trie = onto (unite KeepAll zone [open zone (View ancestor trie)])
     -- The last levels of a search that grows fast are most of it, and are alive in any case. So they are not copied.
     age total (a : rest)
       | 8 * count a > total = onto a $! age total rest
@@ -179,4 +197,5 @@ absorb old box arrive zone = case arrive zone (\found -> without zone found befo
     -- A merge doubles its memory for a round, so the shards should not all merge at once.
     carry !a (b : rest) | (16 + 7 * zone `mod` 16) * count a >= 14 * count b = carry (unite KeepAll zone [a, b]) rest
     carry a rest = onto a rest
-    onto trie rest = let !ready = sieved trie in ready : rest
+    onto Empty rest = rest
+    onto trie !rest = let !ready = sieved trie in ready : rest

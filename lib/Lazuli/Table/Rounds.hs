@@ -13,6 +13,7 @@ module Lazuli.Table.Rounds
   , depthFor, workDepth, assemble, viewOf, keeping, beginRound, guessAfter, endRound, overZones, overSpans
   , openTicket, closing, withTicket, noTicket, forTargets
   , postDraft, postPairs, outboxAt, unposted, sourcesOver, inboxOf, atOwner, receive, leaseFor, leasesOf
+  , sparedPast, keepingPast
   ) where
 
 import Control.Parallel (par, pseq)
@@ -29,7 +30,7 @@ foreign import prim "ShardReroute" shardReroute :: a -> Bytes -> Box Placement
 foreign import prim "ExchangeOpen" exchangeOpen :: a -> Int
 foreign import prim "ExchangeClose" exchangeClose :: Int -> a -> Int
 foreign import prim "SpareLease" spareLease :: Int -> Far ()
-foreign import prim "SpareKeep" spareKeep :: Items Block -> Bytes -> Box ()
+foreign import prim "SpareKeep" spareKeep :: Items Block -> Bytes -> Box Placement
 foreign import prim "SpareRecall" spareRecall :: Bytes -> Box ()
 foreign import prim "MailPost" mailPost :: Bytes -> Bytes -> Box ()
 foreign import prim "MailAwait" mailAwait :: Bytes -> Box ()
@@ -43,7 +44,7 @@ data Fate = Here | PostAgain | Elsewhere
   deriving (Enum)
 
 -- | table::Asker.
-data Asker = Source | Target | Maker | Mender | Mended
+data Asker = Source | Target | Maker | Mender | Mended | Heir | Keeper | Idler
   deriving (Enum)
 
 -- | The last number only keeps two questions from being shared.
@@ -230,10 +231,40 @@ leaseFor (Ticket exchange) inbox = inbox `pseq` if exchange == 0 then NoLease el
 spared :: Ticket -> Zone -> Trie -> Trie
 {-# NOINLINE spared #-}
 spared (Ticket 0) _ trie = trie
-spared (Ticket exchange) zone trie = case spareKeep (entered (blocks lasting [])) (label exchange zone 0 0 0) of
-  Box room -> room `pseq` lasting
+spared (Ticket exchange) zone trie = let !lasting = compact trie in postSpare exchange zone 0 0 lasting `pseq` lasting
+
+-- | To a slot. The last number only keeps two tries from being shared.
+postSpare :: Int -> Zone -> Int -> Int -> Trie -> ()
+{-# NOINLINE postSpare #-}
+postSpare exchange zone slot tries trie = case spareKeep (entered (blocks trie [])) (label exchange zone slot tries 0) of
+  Box NotYet -> postSpare exchange zone slot (tries + 1) trie
+  _ -> ()
+
+spareOf :: Int -> Zone -> Int -> Maybe Trie
+{-# NOINLINE spareOf #-}
+spareOf exchange zone slot = found `pseq` exchangeClose reply found `pseq` found
   where
-    !lasting = compact trie
+    !reply = exchangeOpen (zone + slot)
+    found = case spareRecall (label reply zone 1 exchange slot) of
+      Box arrival -> arrival `pseq` collect KeepAll True reply 1 zone
+
+-- | Posts the tries that a target began with, if its owner wants that. The first ticket is of the exchange before.
+-- No trie is empty. They are Nothing if the target's result is the one before. See Note [Spares of the past].
+keepingPast :: Ticket -> Ticket -> Zone -> Maybe [Trie] -> a -> a
+{-# NOINLINE keepingPast #-}
+keepingPast (Ticket before) (Ticket exchange) zone past result
+  | exchange /= 0, PostAgain <- fateOf (question (maybe Idler (const Keeper) past) exchange zone before 0) =
+      foldr pseq result [postSpare exchange zone slot 0 trie | (slot, trie) <- zip [1 ..] (fromMaybe [] past ++ [Empty])]
+  | otherwise = result
+
+-- | What that has posted, for a target that is evaluated again.
+sparedPast :: Ticket -> Zone -> Maybe [Trie]
+{-# NOINLINE sparedPast #-}
+sparedPast (Ticket exchange) zone
+  | exchange /= 0, Elsewhere <- fateOf (question Heir exchange zone 0 0) = from 1
+  | otherwise = Nothing
+  where
+    from slot = spareOf exchange zone slot >>= \trie -> if count trie == 0 then Just [] else (trie :) <$> from (slot + 1)
 
 -- | How many blocks a source has posted, and its outbox, which has the same entries. What is posted is not kept:
 -- such an outbox makes it again if it is opened.
@@ -383,17 +414,12 @@ receive tidy ticket inbox@(Inbox exchange posted outboxes _) zone finish
   | exchange == 0 = finish (pull tidy outboxes zone)
   | posted == 0 = Empty
   | Just trie <- mail zone = spared ticket zone (finish trie)
-  | Just trie <- spare = spared ticket zone trie
+  | Just trie <- spareOf exchange zone 0 = spared ticket zone trie
   | otherwise = spared ticket zone (finish (open zone (View zone (atOwner inbox zone anyhow))))
   where
     mail = collect tidy False exchange posted
     -- The mail may have gone since it was awaited, as it does when a snapshot is loaded.
     anyhow own = stow (fromMaybe (pull tidy outboxes own) (mail own))
-    spare =
-      let !reply = exchangeOpen zone
-          found = case spareRecall (label reply zone 1 exchange 0) of
-            Box arrival -> arrival `pseq` collect KeepAll True reply 1 zone
-       in found `pseq` exchangeClose reply found `pseq` found
 
 -- | The flag is for a spare. See table::Service::collect.
 collect :: Tidy -> Bool -> Int -> Int -> Zone -> Maybe Trie

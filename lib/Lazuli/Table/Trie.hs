@@ -6,10 +6,11 @@
 -- of it is empty and the other a block. So a shard that is made again is the same, however its entries came.
 module Lazuli.Table.Trie
   ( Trie (..), Far, View (..), Tidy (..), Pile
-  , far, near, count, leaf, fork, branch, compact, stow, isSpread, narrow, open, lower, upper, spans, blocks, blockFor
-  , repeatsOf, unite, sieved, without, emptyPile, pile, pileDraft, settle, triesOf, isThinned, pour
+  , far, near, count, leaf, fork, branch, compact, stow, isSpread, narrow, open, lower, upper, spans, allSpans, blocks
+  , blockFor, repeatsOf, unite, sieved, without, emptyPile, pile, pileDraft, settle, triesOf, isThinned, pour
   ) where
 
+import Control.Parallel (par)
 import Data.List (foldl')
 import Lazuli.Base (oneShot)
 import Lazuli.Flat (Draft)
@@ -94,6 +95,17 @@ upper zone trie = open (2 * zone + 1) (View zone trie)
 -- | In order. None is empty.
 spans :: Zone -> Trie -> [Span]
 spans zone trie = [found | found@(Span _ from to) <- map (spanIn zone) (blocks trie []), from < to]
+
+-- | For one reader of a whole table. No box is fetched unasked, so sparks ask for the next few.
+allSpans :: Trie -> [Span]
+allSpans trie = foldr par (go shards (drop 8 shards)) (take 8 shards)
+  where
+    shards = tops trie []
+    tops (Fork _ a b) rest = tops a (tops b rest)
+    tops away@Away {} rest = open rootZone (View rootZone away) : rest
+    tops here rest = here : rest
+    go (shard : rest) (later : more) = later `par` spans rootZone shard ++ go rest more
+    go rest _ = concatMap (spans rootZone) rest
 
 blocks :: Trie -> [Block] -> [Block]
 blocks = foldLeaves (\block _ -> (block :))

@@ -190,6 +190,10 @@ bool Demands::advance(Id id) {
       reply(id, value, Plan::Roots::Values);
       return true;
     }
+    if (demand.fetch.is_ahead && is_far(value)) {
+      wait(id, value);
+      return true;
+    }
     if (value.is_evaluated()) {
       if (demand.ahead && demand.ahead->plan().budget_bytes == 0) demand.ahead.reset();
       return answer(id, value);

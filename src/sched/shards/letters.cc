@@ -64,27 +64,29 @@ void Letters::add(const net::Peer& to, const table::Piece& piece) {
 
 void Letters::add_whole(const net::Peer& to, std::string message) {
   const std::scoped_lock lock(mutex_);
-  enqueue(outgoing_[to], std::move(message));
+  Link& link = outgoing_[to];
+  if (enqueue(link, link.wholes, std::move(message))) ++link.wholes;
 }
 
 void Letters::answer(const net::Peer& to, uint64_t inquiry) {
   const std::scoped_lock lock(mutex_);
   Link& link = outgoing_[to];
   close(link);
-  enqueue(link, begin(ShardMessage::kNoMore, {{inquiry}}, 0));
+  enqueue(link, link.queue.size(), begin(ShardMessage::kNoMore, {{inquiry}}, 0));
 }
 
-void Letters::enqueue(Link& link, std::string message) {
+bool Letters::enqueue(Link& link, size_t place, std::string message) {
   // No message can hold it. Mail and spares may be lost.
-  if (message.size() + kEnvelopeBytes > net::kMaxMessageBytes) return;
+  if (message.size() + kEnvelopeBytes > net::kMaxMessageBytes) return false;
   queued_bytes_ += message.size();
-  link.queue.push_back(std::move(message));
+  link.queue.insert(link.queue.begin() + static_cast<ptrdiff_t>(place), std::move(message));
   has_news_ = true;
+  return true;
 }
 
 void Letters::close(Link& link) {
   if (link.open.empty()) return;
-  enqueue(link, std::exchange(link.open, {}));
+  enqueue(link, link.queue.size(), std::exchange(link.open, {}));
   --open_letters_;
 }
 
@@ -95,6 +97,7 @@ void Letters::flush() {
 }
 
 void Letters::drop_queue(Link& link) {
+  link.wholes = 0;
   for (const std::string& message : std::exchange(link.queue, {})) queued_bytes_ -= message.size();
 }
 
@@ -111,6 +114,7 @@ Time Letters::send(Time now) {
     for (auto& [peer, link] : outgoing_) {
       if (!link.queue.empty() && !std::exchange(link.is_watched, true)) links_.watch(peer);
       for (; !link.queue.empty() && link.untaken_bytes < kWindowBytes; link.queue.pop_front()) {
+        link.wholes -= std::min<size_t>(link.wholes, 1);
         link.untaken_bytes += link.queue.front().size();
         leaving.emplace_back(peer, std::move(link.queue.front()));
       }

@@ -33,7 +33,7 @@ class Letters {
   static std::string begin(ShardMessage kind, std::span<const table::Word> head, size_t room_bytes);
   // What follows the zeros of such a message. Throws Error.
   static std::string_view body_of(std::string_view message);
-  // It goes by itself.
+  // It goes by itself, and before all pieces: a target waits for its spare, and those may be only a guess's.
   void add_whole(const net::Peer& to, std::string message);
   // See Note [Inquiries].
   void answer(const net::Peer& to, uint64_t inquiry);
@@ -58,12 +58,13 @@ class Letters {
   struct Link {
     std::string open;
     std::deque<std::string> queue;
+    size_t wholes = 0;  // They are the first in it.
     size_t untaken_bytes = 0;
     Time stalled_since = kNever;
     bool is_watched = false;
   };
 
-  void enqueue(Link& link, std::string message);
+  bool enqueue(Link& link, size_t place, std::string message);
   void close(Link& link);
   void drop_queue(Link& link);
 

@@ -91,10 +91,15 @@ Value ShardCourier::place(Value thunks, uint64_t exchange, table::Role role) {
   return rounds_.back().wait.get();
 }
 
-Value ShardCourier::wait_for(const std::optional<table::Claim>& claim, Duration patience,
-                             const std::optional<ShardSpares::Posted>& spare) {
+bool ShardCourier::has_placed(uint64_t exchange) {
+  const std::shared_ptr<const OpenExchange> open = find(exchange);
+  return open && open->shards > 0;
+}
+
+Value ShardCourier::wait_for(Wait wait) {
+  wait.remote = make_wait();
   const std::scoped_lock lock(mutex_);
-  waits_.push_back({make_wait(), claim, spare, patience});
+  waits_.push_back(std::move(wait));
   tell_loop();
   return waits_.back().remote.get();
 }
@@ -114,7 +119,8 @@ Value ShardCourier::post(const table::Piece& whole, bool is_last) {
     drained_.push_back(exchange);
     tell_loop();
   }
-  return after_posting();
+  after_posting();
+  return letters_.is_backed_up() ? wait_for_room({}) : Value{};
 }
 
 void ShardCourier::distribute(OpenExchange& exchange, const table::Piece& whole) {
@@ -154,26 +160,26 @@ void ShardCourier::note_delivery(OpenExchange* exchange, const net::Peer& from, 
   exchange->deliveries[index].took = now - exchange->opened_at;
 }
 
-Value ShardCourier::after_posting(const std::optional<ShardSpares::Posted>& spare) {
-  if (letters_.has_news()) {
-    links_.wake_loop();
-    if (heap::this_evaluator() == 0) machine_.request_yield();
-  }
-  if (!spare && !letters_.is_backed_up()) return {};
-  if (!spare) waits_for_room_ = true;
-  return wait_for(std::nullopt,
-                  kLeastPatience + kTimePerQueuedByte * static_cast<int64_t>(letters_.queued_bytes()), spare);
+void ShardCourier::after_posting() {
+  if (!letters_.has_news()) return;
+  links_.wake_loop();
+  if (heap::this_evaluator() == 0) machine_.request_yield();
+}
+
+Value ShardCourier::wait_for_room(Value outcome) {
+  waits_for_room_ = true;
+  return wait_for({.outcome = outcome});
 }
 
 Value ShardCourier::await(const table::Claim& claim) {
-  if (claim.blocks == 0) return wait_for(claim, {});
+  if (claim.blocks == 0) return wait_for({.claim = claim});
   table::Mailbox& mailbox = machine_.tables().mailbox();
   mailbox.release(claim.exchange, [&](const table::Piece& whole) { mailbox.add(whole); });
   const std::optional<size_t> arrived = mailbox.count(claim);
   if (!arrived || *arrived >= claim.blocks) return {};
   const std::shared_ptr<const OpenExchange> exchange = find(claim.exchange);
   if (!exchange || exchange->plan->share_of(claim.zone).owner != self_) return {};
-  return wait_for(claim, kLeastPatience);
+  return wait_for({.claim = claim, .patience = kLeastPatience});
 }
 
 bool ShardCourier::wants_spare(uint64_t exchange, table::Zone zone) {
@@ -182,10 +188,16 @@ bool ShardCourier::wants_spare(uint64_t exchange, table::Zone zone) {
 }
 
 // The target's answer lets the round before go. If it overtook the spare, one death could lose both.
-Value ShardCourier::keep(uint64_t exchange, table::Zone zone, std::span<const table::Run> runs) {
+Value ShardCourier::keep(uint64_t exchange, table::Spares::Name name, std::span<const table::Run> runs) {
+  // All pasts at once would be a second copy of the heap.
+  if (name.slot > 0 && letters_.is_backed_up()) return wait_for_room(table::kNotYet);
   const std::shared_ptr<const ShardPlan> plan = find_plan(exchange);
-  const auto spare = plan ? spares_.keep(*plan, exchange, zone, runs) : std::nullopt;
-  return spare ? after_posting(spare) : Value{};
+  const auto spare = plan ? spares_.keep(*plan, exchange, name, runs) : std::nullopt;
+  if (!spare) return {};
+  after_posting();
+  return wait_for(
+      {.spare = spare,
+       .patience = kLeastPatience + kTimePerQueuedByte * static_cast<int64_t>(letters_.queued_bytes())});
 }
 
 void ShardCourier::add_lease(Value lease, uint64_t exchange) {
@@ -193,8 +205,9 @@ void ShardCourier::add_lease(Value lease, uint64_t exchange) {
     spares_.add_lease(lease, exchange, std::move(plan));
 }
 
-Value ShardCourier::recall(uint64_t exchange, const table::Claim& claim) {
-  return spares_.recall(exchange, claim.zone, claim.exchange) ? wait_for(claim, kPatienceForSpare) : Value{};
+Value ShardCourier::recall(uint64_t exchange, uint64_t slot, const table::Claim& claim) {
+  if (!spares_.recall(exchange, {claim.zone, slot}, claim.exchange)) return {};
+  return wait_for({.claim = claim, .patience = kPatienceForSpare});
 }
 
 void ShardCourier::close(uint64_t exchange) {
@@ -518,7 +531,7 @@ bool ShardCourier::is_in_vain(Wait& wait, const table::Claim& claim, Time now) {
 void ShardCourier::end_waits(Time now) {
   for (Wait& wait : std::exchange(waits_, {})) {
     if (is_over(wait, now)) {
-      machine_.resolve(wait.remote.get(), Value{});
+      machine_.resolve(wait.remote.get(), wait.outcome);
     } else {
       next_step_ = std::min(next_step_, wait.deadline);
       waits_.push_back(std::move(wait));

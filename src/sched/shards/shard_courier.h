@@ -79,6 +79,7 @@ class ShardCourier : private table::Courier {
 
   [[nodiscard]] const Counters& counters() const { return counters_; }
   [[nodiscard]] uint64_t spares_recalled() const { return spares_.recalled(); }
+  [[nodiscard]] uint64_t pasts_posted() const { return spares_.pasts_posted(); }
   [[nodiscard]] uint64_t spares_lost() const { return spares_.lost(); }
   [[nodiscard]] uint64_t sources_shared() const { return tasks_.shared(); }
   [[nodiscard]] uint64_t inquiries() const { return incoming_.inquiries(); }
@@ -113,31 +114,33 @@ class ShardCourier : private table::Courier {
     std::optional<table::Claim> claim;
     std::optional<ShardSpares::Posted> spare;
     Duration patience{};  // It ends once nothing has come of it for so long.
+    Value outcome;        // An immediate.
     size_t arrived = 0;
     Time deadline = kNever;
     uint64_t inquiry = 0;  // It has begun after the last progress.
   };
 
   Value place(Value thunks, uint64_t exchange, table::Role role) override;
+  bool has_placed(uint64_t exchange) override;
   Value post(const table::Piece& whole, bool is_last) override;
   Value await(const table::Claim& claim) override;
   table::Fate fate(const table::Claim& claim, table::Asker asker) override;
   Value reroute(Value thunk, const table::Claim& claim, table::Asker asker) override;
   bool wants_spare(uint64_t exchange, table::Zone zone) override;
-  Value keep(uint64_t exchange, table::Zone zone, std::span<const table::Run> runs) override;
+  Value keep(uint64_t exchange, table::Spares::Name name, std::span<const table::Run> runs) override;
   void add_lease(Value lease, uint64_t exchange) override;
-  Value recall(uint64_t exchange, const table::Claim& claim) override;
+  Value recall(uint64_t exchange, uint64_t slot, const table::Claim& claim) override;
   void close(uint64_t exchange) override;
 
   Rank rank_of_caller();
   heap::Handle make_wait();
-  Value wait_for(const std::optional<table::Claim>& claim, Duration patience,
-                 const std::optional<ShardSpares::Posted>& spare = {});
+  Value wait_for(Wait wait);
   void tell_loop();
   [[nodiscard]] bool may_spread() const { return has_peers_ && !scheduler_.drops_sparks(); }
   void distribute(OpenExchange& exchange, const table::Piece& whole);
   void note_delivery(OpenExchange* exchange, const net::Peer& from, size_t entries);
-  Value after_posting(const std::optional<ShardSpares::Posted>& spare = {});
+  void after_posting();
+  Value wait_for_room(Value outcome);
   // These two give null unless it is open here.
   std::shared_ptr<OpenExchange> find(uint64_t exchange);
   std::shared_ptr<const ShardPlan> find_plan(uint64_t exchange);

@@ -11,12 +11,12 @@
 //   Close               exchange
 //   Offer               exchange, the helper's index in its plan, hops so far
 //   Share               exchange, a loan
-//   Spare               exchange, zone, the part's number, how many parts there are, a table::Letter
-//   Kept                exchange, zone
-//   Recall              exchange, zone, the exchange that the answer is for
-//   Recalled            that exchange, zone, a table::Letter or nothing
+//   Spare               exchange, zone, slot, the part's number, how many parts there are, a table::Letter
+//   Kept                exchange, zone, slot
+//   Recall              exchange, zone, slot, the exchange that the answer is for
+//   Recalled            that exchange, zone, slot, a table::Letter or nothing
 //   Forget              exchanges
-//   Tip                 exchange, zone, the node that has that spare
+//   Tip                 exchange, zone, 0, the node that has that spare
 //
 // Zeros follow the kind of a message that goes with the letters, so that its words are aligned.
 #pragma once

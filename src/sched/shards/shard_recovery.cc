@@ -12,6 +12,7 @@
 // says which node has the spare. So no node takes on all the shards of a lost one.
 #include <spdlog/spdlog.h>
 
+#include "policy/owners.h"
 #include "sched/shards/shard_courier.h"
 
 namespace lazuli::sched {
@@ -44,6 +45,17 @@ Fate ShardCourier::fate(const table::Claim& claim, Asker asker) {
       return exchange && !exchange->lost.empty() ? Fate::kPostAgain : Fate::kHere;
     case Asker::kMender:
       return fate_of_mender(claim.exchange, exchange.get());
+    case Asker::kHeir:
+      return !exchange && (spares_.has_tip(claim.exchange, claim.zone) || spares_.has_lease(claim.exchange))
+                 ? Fate::kElsewhere
+                 : Fate::kHere;
+    case Asker::kKeeper:
+    case Asker::kIdler:
+      return policy::kSpares && exchange &&
+                     spares_.wants_past(*exchange->plan, claim.exchange, claim.blocks, claim.zone,
+                                        asker == Asker::kKeeper)
+                 ? Fate::kPostAgain
+                 : Fate::kHere;
     case Asker::kMended:
       break;
   }

@@ -26,18 +26,22 @@ class ShardSpares : private heap::Roots {
               const net::Peer& self);
   ~ShardSpares() override;
 
-  // Its partner, its exchange and its zone's number.
-  using Posted = std::tuple<net::Peer, uint64_t, uint64_t>;
+  using Name = table::Spares::Name;
+  // With its partner and its exchange.
+  using Posted = std::tuple<net::Peer, uint64_t, Name>;
 
   // Gives nothing unless the spare has been posted to another node.
-  std::optional<Posted> keep(const ShardPlan& plan, uint64_t exchange, table::Zone zone,
+  std::optional<Posted> keep(const ShardPlan& plan, uint64_t exchange, Name name,
                              std::span<const table::Run> runs);
+  // Once for each target of a search, which must post its past if so. See Note [Spares of the past].
+  bool wants_past(const ShardPlan& plan, uint64_t exchange, uint64_t exchange_before, table::Zone zone,
+                  bool may_post);
   void add_lease(Value lease, uint64_t exchange, std::shared_ptr<const ShardPlan> plan);
   // Has the pieces delivered to this node's mailbox as exchange `reply`, or that closed. Returns whether
   // either may happen.
-  bool recall(uint64_t exchange, table::Zone zone, uint64_t reply);
+  bool recall(uint64_t exchange, Name name, uint64_t reply);
   bool has_lease(uint64_t exchange);
-  // Whether the node with the lease has said where a spare is. One recall uses that up.
+  // Whether the node with the lease has said where a spare is. To recall the result uses that up.
   bool has_tip(uint64_t exchange, table::Zone zone);
 
   // The message that says so.
@@ -60,6 +64,7 @@ class ShardSpares : private heap::Roots {
   void on_blocks(const net::Peer& from, ShardMessage kind, std::string message);
   void on_message(const net::Peer& from, ShardMessage kind, ByteReader& in);
   [[nodiscard]] uint64_t recalled() const { return recalled_; }
+  [[nodiscard]] uint64_t pasts_posted() const { return pasts_posted_; }
   // Those that were needed, and that their partners did not have.
   [[nodiscard]] uint64_t lost() const { return lost_; }
 
@@ -71,13 +76,14 @@ class ShardSpares : private heap::Roots {
   struct Recall {
     net::Peer partner;
     uint64_t exchange = 0;
-    table::Zone zone;
+    Name name;
     uint64_t reply = 0;
     bool is_by_tip = false;
   };
 
   void sweep(heap::Collector& collector) override;
-  void deliver(uint64_t reply, table::Zone zone, std::string_view letter);
+  void forget(uint64_t exchange);
+  void deliver(uint64_t reply, Name name, std::string_view letter);
 
   machine::Machine& machine_;
   graph::GlobalHeap& heap_;
@@ -87,12 +93,15 @@ class ShardSpares : private heap::Roots {
   std::atomic<bool> has_news_ = false;
   uint64_t recalled_ = 0;
   uint64_t lost_ = 0;
+  std::atomic<uint64_t> pasts_posted_ = 0;
 
   std::mutex mutex_;
   std::map<uint64_t, Lease> leases_;
   std::vector<uint64_t> young_;
   std::vector<std::pair<uint64_t, std::shared_ptr<const ShardPlan>>> expired_;
   std::map<std::pair<uint64_t, uint64_t>, net::Peer> tips_;  // By exchange and zone.
+  // Likewise. The partners that each of this node's targets rests on, unless one is lost.
+  std::map<std::pair<uint64_t, uint64_t>, std::vector<net::Peer>> chains_;
   std::vector<Recall> recalls_;
   std::set<Posted> on_their_way_;
 };

@@ -227,21 +227,21 @@ TEST(Mailbox, FilesALetterOfManyShardsFromSeveralThreads) {
 
 TEST(Spares, AreFoundOnlyWithAllOfTheirParts) {
   Spares spares(1 << 20);
-  EXPECT_FALSE(spares.keep(1, {4}, "--first ", {0, 3, 2}));
-  EXPECT_TRUE(spares.keep(1, {4}, "--third", {2, 3, 2}));
-  EXPECT_EQ(spares.find(1, {4}), "");
+  EXPECT_FALSE(spares.keep(1, {{4}}, "--first ", {0, 3, 2}));
+  EXPECT_TRUE(spares.keep(1, {{4}}, "--third", {2, 3, 2}));
+  EXPECT_EQ(spares.find(1, {{4}}), "");
   for (size_t number = 0; const char* part : {"--first ", "--second ", "--third"})
-    spares.keep(1, {4}, part, {number++, 3, 2});
-  EXPECT_EQ(spares.find(1, {4}), "first second third");
+    spares.keep(1, {{4}}, part, {number++, 3, 2});
+  EXPECT_EQ(spares.find(1, {{4}}), "first second third");
 }
 
 TEST(Spares, DropsTheOldestExchangeAtItsLimit) {
   const Letter letter = letter_from({});
   Spares spares(letter.size() * 5 / 2);
-  for (const uint64_t exchange : {1, 2, 3}) spares.keep(exchange, {4}, letter, {});
-  EXPECT_TRUE(spares.find(1, {4}).empty());
-  EXPECT_TRUE(spares.find(2, {5}).empty());
-  EXPECT_EQ(spares.find(2, {4}), letter);
+  for (const uint64_t exchange : {1, 2, 3}) spares.keep(exchange, {{4}}, letter, {});
+  EXPECT_TRUE(spares.find(1, {{4}}).empty());
+  EXPECT_TRUE(spares.find(2, {{5}}).empty());
+  EXPECT_EQ(spares.find(2, {{4}}), letter);
   spares.forget(2);
   spares.forget(3);
   EXPECT_EQ(spares.bytes(), 0);
@@ -292,28 +292,28 @@ TEST_F(OnDisk, MailThatFillsTheDiskIsDropped) {
 
 TEST_F(OnDisk, SparesBeyondTheLimitAreKept) {
   for (uint32_t number = 0; number < kBlocks; ++number)
-    spares_.keep(number, {4}, letter_from({0, 4, number}), {});
+    spares_.keep(number, {{4}}, letter_from({0, 4, number}), {});
   EXPECT_LE(spares_.bytes(), kLimitBytes);
   for (uint32_t number = 0; number < kBlocks; ++number)
-    EXPECT_EQ(spares_.find(number, {4}), letter_from({0, 4, number}));
+    EXPECT_EQ(spares_.find(number, {{4}}), letter_from({0, 4, number}));
 }
 
 TEST_F(OnDisk, TheOldestSparesLeaveHalfOfItFree) {
   const Letter letter(kDiskBytes / 16, 'x');
-  for (uint32_t number = 0; number < kBlocks; ++number) spares_.keep(number, {4}, letter, {});
+  for (uint32_t number = 0; number < kBlocks; ++number) spares_.keep(number, {{4}}, letter, {});
   spares_.shed();
   EXPECT_GE(disk_.room_bytes(), kDiskBytes / 2);
-  EXPECT_TRUE(spares_.find(0, {4}).empty());
-  EXPECT_TRUE(spares_.find(kBlocks - 1, {4}) == letter);
+  EXPECT_TRUE(spares_.find(0, {{4}}).empty());
+  EXPECT_TRUE(spares_.find(kBlocks - 1, {{4}}) == letter);
 }
 
 TEST_F(OnDisk, WhatIsDamagedCountsAsMissing) {
   post(7, kBlocks);
-  spares_.keep(7, {4}, letter_from({}), {});
+  spares_.keep(7, {{4}}, letter_from({}), {});
   spares_.shed();
   emptied_file();
   EXPECT_EQ(mailbox_.find({7, {16}, kBlocks}), nullptr);
-  EXPECT_TRUE(spares_.find(7, {4}).empty());
+  EXPECT_TRUE(spares_.find(7, {{4}}).empty());
 }
 
 }  // namespace

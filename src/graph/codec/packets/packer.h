@@ -69,7 +69,7 @@ struct Plan {
     return number < sure_extras ? total_bytes : spare_bytes;
   }
   [[nodiscard]] bool skips(const Directory& directory, Entry extra) const {
-    return extra == kNoEntry || directory.is_doomed(extra) ||
+    return extra == kNoEntry || directory.is_doomed(extra) || table::is_far(directory.value(extra)) ||
            (!resends && !is_in_step && directory.is_reader(extra, reader));
   }
 };
