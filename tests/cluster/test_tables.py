@@ -47,15 +47,21 @@ def start_slow_levels(cluster, program):
     return job, cluster.status(job)["root"]
 
 
-def test_pieces_go_from_owner_to_owner(cluster):
-    stats = run(cluster, "visited", "medium")
+@pytest.fixture
+def owners(make_cluster):
+    """On a crowded machine a run on one node may win the race, and that has no owners."""
+    return make_cluster(3, "--threads=1", LAZULI_SWITCHES="-race,-retreat")
+
+
+def test_pieces_go_from_owner_to_owner(owners):
+    stats = run(owners, "visited", "medium")
     assert stats["table_shards_lent"] > 1000
     assert stats["graph_bytes_sent"] < stats["table_bytes_sent"] / 4
 
 
 @pytest.mark.parametrize("name", ["protocol", "hot", "heavy", "tail"])
-def test_gives_the_answer_of_eval(cluster, name):
-    assert run(cluster, name, "medium")["table_rounds"] > 0
+def test_gives_the_answer_of_eval(owners, name):
+    assert run(owners, name, "medium")["table_rounds"] > 0
 
 
 def test_a_small_table_has_no_shards(cluster):
