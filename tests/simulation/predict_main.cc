@@ -54,6 +54,20 @@ void print(const store::Stats& stats) {
   for (const std::string& note : stats.notes()) fmt::print("note {}\n", note);
 }
 
+using Counts = std::map<net::Address, uint64_t>;
+
+// The messages that processes got in a second.
+void print_load(const Cluster& cluster, Counts& messages, double job_seconds) {
+  std::vector<uint64_t> nodes(cluster.size());
+  for (size_t node = 0; node < nodes.size(); ++node) nodes[node] = messages[cluster.address(node)];
+  std::ranges::sort(nodes);
+  uint64_t replica = 0;
+  for (const net::Address& address : cluster.replicas()) replica = std::max(replica, messages[address]);
+  for (const auto& [name, count] : {std::pair("median_node", nodes[nodes.size() / 2]),
+                                    std::pair("max_node", nodes.back()), std::pair("max_replica", replica)})
+    fmt::print("{}_message_rate {:.0f}\n", name, static_cast<double>(count) / job_seconds);
+}
+
 int run(const Options& options) {
   Program program = Program::compile(options.file, options.arguments);
   if (!options.input_file.empty()) program.input = read_file(options.input_file);
@@ -80,7 +94,10 @@ int run(const Options& options) {
     });
   }
 
+  Counts messages;
   Cluster cluster(options.seed, shape, program);
+  cluster.network().set_tap(
+      [&](const net::Address& receiver, net::Message& /*message*/) { ++messages[receiver]; });
   cluster.submit();
   const Time start = cluster.network().now();
   if (options.kill_at_seconds > 0) {
@@ -91,6 +108,7 @@ int run(const Options& options) {
   fmt::print(stderr, "{}{}", cluster.answer().output, cluster.answer().error);
   fmt::print("seconds {:.4f}\n", seconds(cluster.network().now() - start));
   print(cluster.status().stats());
+  print_load(cluster, messages, seconds(cluster.network().now() - start));
   if (!options.trace_file.empty()) replace_file(options.trace_file, cluster.trace());
   return 0;
 }
