@@ -112,6 +112,7 @@ class Dispatcher {
     uint64_t last_order = 0;  // Its attempt, which a slow node may yet begin.
     std::set<uint64_t> crashes;
     std::string last_crash;
+    std::set<net::Peer> late_nodes;   // Passed over since it last got a root.
     std::vector<uint32_t> followers;  // Rows that are kept for its root.
     bool is_held = false;
     bool tending = false;
@@ -178,12 +179,13 @@ class Dispatcher {
   Task<> cancel(JobPointer job);
   Task<> rescue(Job& job);
   Task<bool> answers(const Job& job, net::Peer node);
+  Task<bool> answers_in_time(Job& job, JobQueue::Choice choice);
   Task<bool> reaches_a_node(Job& job);
   Task<bool> root_is_gone(Job& job);
-  std::optional<net::Peer> choose_node(Job& job);
+  std::optional<JobQueue::Choice> choose_node(Job& job);
   Task<bool> may_compile_elsewhere(Hash id);
   Task<> assign(Job& job);
-  Task<> order_root(Job& job, Lease lease, CodeService::Code code);
+  Task<> order_root(Job& job, JobQueue::Choice choice, Lease lease, CodeService::Code code);
   // Nobody has begun the root of that lease.
   void withdraw(Job& job, const Lease& lease);
   bool has_snapshot(const Hash& id);
@@ -222,6 +224,7 @@ class Dispatcher {
   bool has_unstored_ends_ = false;
   Future<bool> resting_;
   KillWarnings kill_warnings_;
+  Duration usual_answer_{};  // How long the chosen nodes have lately taken.
   uint64_t assignments_ = 0;
 };
 

@@ -206,16 +206,18 @@ Task<> Dispatcher::rescue(Job& job) {
   if (is_needy(job) && co_await root_is_gone(job)) co_await assign(job);
 }
 
-std::optional<net::Peer> Dispatcher::choose_node(Job& job) {
+std::optional<JobQueue::Choice> Dispatcher::choose_node(Job& job) {
   if (job.root && job.root->keeps_room() && lists_node_of(job.root->lease) &&
       !shunned_until_.contains(job.root->node))
-    return job.root->node;
+    return JobQueue::Choice{job.root->node};
   const bool waits_for_thread = job.root && job.root->is_displaced && !awaited_nodes_.empty();
-  const std::optional<net::Peer> node =
-      queue_.choose_node(job.id, waits_for_thread, next_lease(job).failed_on(),
-                         [this](const net::Peer& peer) { return shunned_until_.contains(peer); });
-  if (!node) job.needy_since = now() + kRestWithoutNode;
-  return node;
+  const auto choice = queue_.choose_node(
+      job.id, waits_for_thread, next_lease(job).failed_on(),
+      [&](const net::Peer& peer) { return shunned_until_.contains(peer) || job.late_nodes.contains(peer); });
+  if (choice) return choice;
+  job.late_nodes.clear();
+  job.needy_since = now() + kRestWithoutNode;
+  return std::nullopt;
 }
 
 // A peer may give its compiler more memory, or have the code already. It starts the job in its own turn.
@@ -254,22 +256,22 @@ Task<> Dispatcher::assign(Job& job) {
         job, fmt::format("the job was given up because it cannot start, most recently on {}: {}",
                          job.root->lease.node_name(), job.root->report.obstacle()));
   }
-  const std::optional<net::Peer> node = choose_node(job);
-  if (!node) co_return;
+  const std::optional<JobQueue::Choice> choice = choose_node(job);
+  if (!choice) co_return;
   lease.set_goes_back(job.root && has_snapshot(job.id));
-  lease.set_node(node->bytes());
-  lease.set_node_name(roster_.nodes().at(*node).name());
-  co_await order_root(job, std::move(lease), std::move(code));
+  lease.set_node(choice->node.bytes());
+  lease.set_node_name(roster_.nodes().at(choice->node).name());
+  co_await order_root(job, *choice, std::move(lease), std::move(code));
 }
 
 // An order that is refused or not delivered leaves everything as it was.
-Task<> Dispatcher::order_root(Job& job, Lease lease, CodeService::Code code) {
-  const net::Peer node = net::Peer::from_bytes(lease.node());
+Task<> Dispatcher::order_root(Job& job, JobQueue::Choice choice, Lease lease, CodeService::Code code) {
+  const net::Peer node = choice.node;
   const std::string last_node = job.root ? job.root->lease.node_name() : "";
   const uint64_t replaced = job.root ? job.root->lease.attempt() : 0;
   queue_.on_start(job.id, lease, now());
   // A paused node would find the order when it resumed, and take the job from the root that it had by then.
-  const bool is_there = co_await answers(job, node);
+  const bool is_there = co_await answers_in_time(job, choice);
   RootOrder rows;
   const bool has_rows = !is_there || !is_row(job.id) || co_await succeeds(add_rows(job, lease, rows));
   if (job.ended) co_return;
@@ -278,6 +280,7 @@ Task<> Dispatcher::order_root(Job& job, Lease lease, CodeService::Code code) {
   if (!is_there || !has_rows || !is_wanted || queue_.is_held(job.id)) co_return withdraw(job, lease);
 
   job.last_order = lease.attempt();
+  job.late_nodes.clear();
   Request request;
   *request.mutable_run_root() = order_for(job, lease, code->bundle);
   request.mutable_run_root()->MergeFrom(rows);

@@ -26,13 +26,37 @@ Task<bool> Dispatcher::answers(const Job& job, net::Peer node) {
   co_return !failed(reply);
 }
 
+// It takes over a second to tell that a machine is silent, and an overloaded one may take as long to answer.
+// So a late node is passed over for one that is as good. The next gets twice as long, in case all are slow.
+Task<bool> Dispatcher::answers_in_time(Job& job, JobQueue::Choice choice) {
+  constexpr Duration kLeastPatience = 100ms;
+  constexpr int kPatiencePerUsual = 4;
+  constexpr size_t kMostLateNodes = 4;
+  constexpr int kRememberedAnswers = 8;
+  if (!choice.has_equal || job.late_nodes.size() >= kMostLateNodes)
+    co_return co_await answers(job, choice.node);
+  const Duration patience =
+      std::max(kLeastPatience, kPatiencePerUsual * usual_answer_) * (1 << job.late_nodes.size());
+  const Time start = now();
+  const Reply reply = co_await rpc_.call(choice.node, probe_of(job.id, choice.node), patience);
+  const Duration took = now() - start;
+  if (!failed(reply)) {
+    usual_answer_ += (took - usual_answer_) / kRememberedAnswers;
+  } else if (took < patience) {
+    shun(choice.node);
+  } else {
+    job.late_nodes.insert(choice.node);
+  }
+  co_return !failed(reply);
+}
+
 // Links come back one by one after an outage, so it then gives the root time to be heard again.
 Task<bool> Dispatcher::reaches_a_node(Job& job) {
   const Time start = now();
   for (int tries = 0; tries < kNodesTried && !job.ended; ++tries) {
-    const std::optional<net::Peer> node = choose_node(job);
-    if (!node) break;
-    if (!co_await answers(job, *node)) continue;
+    const std::optional<JobQueue::Choice> choice = choose_node(job);
+    if (!choice) break;
+    if (!co_await answers(job, choice->node)) continue;
     if (std::exchange(job.root.value().was_out_of_reach, false) || now() - start > kProbeTimeout)
       co_await rpc_.executor().sleep(kQuietRoot);
     co_return true;

@@ -405,12 +405,14 @@ double JobQueue::breadth(const std::string& user) const {
 // A node with room, where it has failed to start least often, and with a free thread. Among those, the one
 // with the fewest roots, and then the same one for the same program, which has its blocks. But each node
 // shares its time by itself, so among other users' jobs a user's roots go round the nodes.
-std::optional<net::Peer> JobQueue::choose_node(
+std::optional<JobQueue::Choice> JobQueue::choose_node(
     const Hash& id, bool waits_for_thread, const google::protobuf::RepeatedField<uint64_t>& failed_on,
     const std::function<bool(const net::Peer&)>& is_shunned) const {
   const Job& job = jobs_.at(id);
   const Tenancy taken = tenancy();
-  std::optional<std::tuple<bool, ptrdiff_t, size_t, bool, Time, double, uint64_t, net::Peer>> best;
+  using Drawbacks = std::tuple<bool, ptrdiff_t, size_t, bool>;
+  std::optional<std::tuple<Drawbacks, Time, double, uint64_t, net::Peer>> best;
+  bool has_equal = false;
   for (const auto& [node, state] : nodes_) {
     if (is_shunned(node)) continue;
     const auto found = taken.nodes.find(node);
@@ -418,18 +420,17 @@ std::optional<net::Peer> JobQueue::choose_node(
     const size_t threads = std::max<size_t>(1, state.threads());
     if (waits_for_thread && use.roots >= threads) continue;
     const auto recent = users_.size() > 1 ? recent_roots_.find({job.user, node}) : recent_roots_.end();
-    const std::tuple candidate{!fits(job, node, taken),
-                               std::ranges::count(failed_on, node.incarnation.low),
-                               use.narrow_roots / threads,
-                               state.is_preemptible(),
-                               recent == recent_roots_.end() ? Time::min() : recent->second,
+    const Drawbacks drawbacks{!fits(job, node, taken), std::ranges::count(failed_on, node.incarnation.low),
+                              use.narrow_roots / threads, state.is_preemptible()};
+    if (best && drawbacks <= std::get<Drawbacks>(*best)) has_equal = drawbacks == std::get<Drawbacks>(*best);
+    const std::tuple candidate{drawbacks, recent == recent_roots_.end() ? Time::min() : recent->second,
                                static_cast<double>(use.roots + 1) / static_cast<double>(threads),
-                               affinity(job.program, node),
-                               node};
+                               affinity(job.program, node), node};
     if (!best || candidate < *best) best = candidate;
   }
-  if (!best || (std::get<0>(*best) && (!job.start || waits_for_thread))) return std::nullopt;
-  return std::get<net::Peer>(*best);
+  if (!best || (std::get<0>(std::get<Drawbacks>(*best)) && (!job.start || waits_for_thread)))
+    return std::nullopt;
+  return Choice{std::get<net::Peer>(*best), has_equal};
 }
 
 }  // namespace lazuli::store

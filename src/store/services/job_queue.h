@@ -93,9 +93,13 @@ class JobQueue {
   [[nodiscard]] double breadth(const std::string& user) const;
   [[nodiscard]] size_t threads() const { return static_cast<size_t>(threads_); }
   [[nodiscard]] uint64_t largest_node_bytes() const { return largest_node_bytes_; }
+  struct Choice {
+    net::Peer node;
+    bool has_equal = false;  // Another would serve the job as well.
+  };
   // Gives nothing if the job is waiting and fits nowhere, or if it can wait for a thread and none is free.
   // `failed_on` is as in Lease.
-  [[nodiscard]] std::optional<net::Peer> choose_node(
+  [[nodiscard]] std::optional<Choice> choose_node(
       const Hash& id, bool waits_for_thread, const google::protobuf::RepeatedField<uint64_t>& failed_on,
       const std::function<bool(const net::Peer&)>& is_shunned) const;
 

@@ -201,6 +201,18 @@ TEST(Roots, ANodeThatWasPausedWhenItWasChosenTakesNoJobFromItsRootLater) {
   }
 }
 
+TEST(Roots, AJobDoesNotWaitToLearnThatItsNodeIsSilent) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    World world(seed, 2);
+    world.network.pause(World::node_address(seed % 2));
+    const Time start = world.network.now();
+    const Hash job = world.submit({"forever"});
+    time_until_started(world, job, 1);
+    EXPECT_LT(world.network.now() - start, 500ms);
+    EXPECT_EQ(world.root_of(job), 1 - seed % 2);
+  }
+}
+
 TEST(Roots, AJobMovesFromARootThatNoReplicaReaches) {
   World world;
   const Hash job = world.submit(kSlow);
