@@ -5,6 +5,19 @@
 #include "store/encoding.h"
 
 namespace lazuli::cli {
+namespace {
+
+std::vector<ProfilePart> with_shares(std::vector<ProfilePart> parts) {
+  std::erase_if(parts, [](const ProfilePart& part) { return part.amount <= 0; });
+  double total = 0;
+  for (const ProfilePart& part : parts) total += part.is_local ? 0 : part.amount;
+  for (ProfilePart& part : parts) part.share = part.amount / total;
+  return parts;
+}
+
+std::string format_share(double share) { return fmt::format("{:4.1f}%", 100 * share); }
+
+}  // namespace
 
 Table shares_table(const store::Usage& usage) {
   struct Sums {
@@ -43,22 +56,35 @@ Table running_table(const store::Usage& usage) {
 
 std::vector<ProfilePart> profile_parts(const store::Stats& stats) {
   std::vector<ProfilePart> parts;
-  for (const store::Profile::Function& function : stats.profile().functions())
+  for (const store::Profile::Function& function : stats.profile().functions()) {
     parts.push_back({function.name(), function.seconds()});
+    for (const store::Profile::Function& local : function.locals())
+      parts.push_back({.name = local.name(), .amount = local.seconds(), .is_local = true});
+  }
   parts.push_back({"(other)", stats.profile().other_seconds()});
   parts.push_back({"(collecting)", store::counter(stats, "collecting_seconds")});
   parts.push_back({"(communicating)", store::counter(stats, "communicating_seconds")});
-  std::erase_if(parts, [](const ProfilePart& part) { return part.seconds <= 0; });
-  double total = 0;
-  for (const ProfilePart& part : parts) total += part.seconds;
-  for (ProfilePart& part : parts) part.share = part.seconds / total;
-  return parts;
+  return with_shares(std::move(parts));
 }
 
 Table profile_table(const std::vector<ProfilePart>& parts) {
   Table rows{{"SHARE", "TIME", "FUNCTION"}};
-  for (const auto& [name, seconds, share] : parts)
-    rows.push_back({fmt::format("{:4.1f}%", 100 * share), format_seconds(seconds), printable(name)});
+  for (const auto& [name, seconds, share, is_local] : parts)
+    rows.push_back({format_share(share), format_seconds(seconds), (is_local ? "- " : "") + printable(name)});
+  return rows;
+}
+
+std::vector<ProfilePart> heap_parts(const store::Stats& stats) {
+  std::vector<ProfilePart> parts;
+  for (const store::Profile::Data& data : stats.profile().heap())
+    parts.push_back({data.name(), static_cast<double>(data.size_bytes())});
+  return with_shares(std::move(parts));
+}
+
+Table heap_table(const std::vector<ProfilePart>& parts) {
+  Table rows{{"SHARE", "SIZE", "DATA"}};
+  for (const auto& [name, bytes, share, is_local] : parts)
+    rows.push_back({format_share(share), format_bytes(static_cast<uint64_t>(bytes)), printable(name)});
   return rows;
 }
 

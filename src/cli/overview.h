@@ -15,12 +15,15 @@ Table shares_table(const store::Usage& usage);
 Table running_table(const store::Usage& usage);
 
 struct ProfilePart {
-  std::string name;  // What is no function is in brackets.
-  double seconds = 0;
+  std::string name;   // What is no function is in brackets.
+  double amount = 0;  // In seconds, or in bytes.
   double share = 0;
+  bool is_local = false;  // It lies within the last part that is not.
 };
 
 std::vector<ProfilePart> profile_parts(const store::Stats& stats);
 Table profile_table(const std::vector<ProfilePart>& parts);
+std::vector<ProfilePart> heap_parts(const store::Stats& stats);
+Table heap_table(const std::vector<ProfilePart>& parts);
 
 }  // namespace lazuli::cli

@@ -15,7 +15,7 @@
 namespace lazuli::code {
 
 // Covers this format, object.h, abi.h, kernel/abi.h and the numbers of the primitives.
-inline constexpr uint32_t kBlockVersion = 10;
+inline constexpr uint32_t kBlockVersion = 11;
 inline constexpr size_t kMaxBlockBytes = size_t{64} << 20;
 inline constexpr uint32_t kImageAlignment = 32;
 inline constexpr char kTrapInstruction = '\xcc';  // For padding.

@@ -31,6 +31,11 @@ std::string Executable::serialise() const {
       out.sized(symbol.name);
     }
   }
+  out.varint(shapes.size());
+  for (const Shape& shape : shapes) {
+    out.varint(shape.header);
+    out.sized(shape.constructor);
+  }
   return out.take();
 }
 
@@ -52,6 +57,8 @@ Executable Executable::parse(std::string_view bytes) {
     }
     executable.blocks.push_back(std::move(block));
   }
+  for (size_t shapes = in.count(); shapes > 0; --shapes)
+    executable.shapes.push_back({in.varint(), std::string(in.sized())});
   if (!in.done()) throw Error("the compiled program has bytes past its end");
   return executable;
 }

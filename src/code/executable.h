@@ -28,11 +28,20 @@ struct NamedBlock {
   bool operator==(const NamedBlock&) const = default;
 };
 
+// A constructor whose values the program makes as it runs, for profiles.
+struct Shape {
+  uint64_t header = 0;
+  std::string constructor;
+
+  bool operator==(const Shape&) const = default;
+};
+
 struct Executable {
   EntryName entry;  // A thunk without free variables. Evaluating it runs `main`.
   bool uses_input = false;
   std::vector<NamedBlock>
-      blocks;  // All that the entry needs, each after those that it uses, and then kernels.
+      blocks;                 // All that the entry needs, each after those that it uses, and then kernels.
+  std::vector<Shape> shapes;  // Those that its own code makes come first.
 
   [[nodiscard]] std::string serialise() const;
   // Throws Error. Hashes are left for the loader to check.

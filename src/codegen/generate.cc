@@ -15,6 +15,7 @@
 #include "codegen/link.h"
 #include "codegen/lower.h"
 #include "codegen/passes.h"
+#include "codegen/shapes.h"
 
 namespace lazuli::codegen {
 
@@ -136,6 +137,7 @@ code::Executable generate(core::Program& program, const Options& options) {
   compile_jobs(plan.jobs, options);
   finished("llvm");
   code::Executable executable = link(plan.flat, plan.compiled);
+  executable.shapes = shapes_made_by(program);
   finished("link");
   return executable;
 }

@@ -87,8 +87,12 @@ struct Var {
   bool hides_invariant = false;  // A function that is inlined early, so that work in it can leave a loop.
   Rep result = Rep::Pointer;     // Of a worker that gives one number.
   Role role = Role::None;
-  const Var* origin = nullptr;  // For profiles: the program's own global whose text binds this local.
+  // For profiles: the global whose text binds this local. Within one of the program's own local functions,
+  // its name has a space and that function's too. Of the library's locals, only functions have one.
+  const Var* origin = nullptr;
   Usage usage;
+
+  [[nodiscard]] bool is_own() const { return origin != nullptr && !origin->is_library; }  // Of a local.
 };
 
 struct Binding {

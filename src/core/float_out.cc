@@ -164,7 +164,7 @@ class Floater {
     const Var* function = call->kind == Kind::App ? head_of(call) : nullptr;
     if (function == nullptr || function->result == Rep::Pointer || function->usage.is_join) return;
     const bool is_own = function->is_global ? !function->is_library && work_.may_loop(function)
-                                            : function->origin != nullptr && function->usage.is_loop_breaker;
+                                            : function->is_own() && function->usage.is_loop_breaker;
     if (!is_own || level == floor_ || lowest_level(call) >= level) return;
     const Constructor* box = function->result == Rep::Word ? program_.word_box : program_.double_box;
     Var* name = program_.new_var("t");

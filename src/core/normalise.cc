@@ -40,12 +40,24 @@ class Normaliser {
     } else {
       binding.value = expression(binding.value);
     }
-    if (var->is_library) return;
-    for_each_node(binding.value,
-                  [&](Expr* node) { for_each_binder(*node, [&](Var* local) { local->origin = var; }); });
+    if (!var->is_library) return set_origins(binding.value, var);
+    for_each_node(binding.value, [&](Expr* node) {
+      for (const Binding& local : node->bindings) {
+        if (local.value->kind == Kind::Lam) local.var->origin = var;
+      }
+    });
   }
 
  private:
+  // The front end has given one to each local function that the program names.
+  static void set_origins(Expr* expr, const Var* origin) {
+    for_each_binder(*expr, [&](Var* local) { local->origin = local->origin ? local->origin : origin; });
+    for (const Binding& binding : expr->bindings) set_origins(binding.value, binding.var->origin);
+    if (expr->body != nullptr) set_origins(expr->body, origin);
+    for (Expr* arg : expr->args) set_origins(arg, origin);
+    for (const Alt& alt : expr->alts) set_origins(alt.body, origin);
+  }
+
   Expr* marker(bool Var::* mark) {
     Var* function = program_.new_var("f");
     Var* argument = program_.new_var("once");

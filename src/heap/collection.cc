@@ -27,7 +27,10 @@ Collection::Result Collection::run(const Plan& plan, std::span<Roots* const> roo
   chances_ = 0;
   ++number_;
   spaces_.side ^= 1;
-  if (plan.is_major) condemn();
+  if (plan.is_major) {
+    for (Collector& collector : collectors_) collector.begin_sample(spaces_.old.bytes());
+    condemn();
+  }
   Collector& leader = collectors_[leader_];
   leader.join();
 
@@ -56,6 +59,7 @@ Collection::Result Collection::run(const Plan& plan, std::span<Roots* const> roo
     spaces_.old.condemned_chunks() < kChunksWorthSharing ? spaces_.old.measure(0, 1)
                                                          : run_parts(Step::Measure);
     result.hole_bytes = spaces_.old.sweep(kept_bytes);
+    note_contents(kept_bytes + result.tally.survivor_words * kWordBytes);
   } else {
     spaces_.old.count(kept_bytes);
     may_linger_ =
@@ -64,6 +68,17 @@ Collection::Result Collection::run(const Plan& plan, std::span<Roots* const> roo
   if (wants_help()) wants_help_ = false;
   if (!is_shared_ && spaces_.old.stock().is_low() && recruiter_) recruiter_();
   return result;
+}
+
+void Collection::note_contents(size_t live_bytes) {
+  constexpr size_t kPeakPerStep = 16;
+  if (live_bytes <= peak_contents_bytes_ + peak_contents_bytes_ / kPeakPerStep) return;
+  std::vector<const ContentsSample*> samples;
+  for (const Collector& collector : collectors_) samples.push_back(&collector.sample_);
+  Contents contents = ContentsSample::estimate(samples, live_bytes);
+  if (contents.empty()) return;
+  peak_contents_ = std::move(contents);
+  peak_contents_bytes_ = live_bytes;
 }
 
 void Collection::condemn() {

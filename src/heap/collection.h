@@ -46,6 +46,8 @@ class Collection : private Crew::Work {
   void set_recruiter(std::function<void()> recruiter) { recruiter_ = std::move(recruiter); }
   [[nodiscard]] bool wants_help() const { return wants_help_.load(std::memory_order_relaxed); }
   Crew& crew() { return crew_; }
+  // At about the time when most was live.
+  [[nodiscard]] const Contents& peak_contents() const { return peak_contents_; }
 
   // For the collectors.
 
@@ -68,6 +70,7 @@ class Collection : private Crew::Work {
 
   [[nodiscard]] bool is_solitary() const { return plan_.surveyor != nullptr; }
   void condemn();
+  void note_contents(size_t live_bytes);
   void finish_tracing();
   void run_parts(Step step);
   void do_part(size_t self, size_t part) override;
@@ -91,6 +94,8 @@ class Collection : private Crew::Work {
   alignas(kCacheLineBytes) size_t chances_ = 0;  // That the leader has had to share.
   Duration tracing_{};
   Tally before_;
+  Contents peak_contents_;
+  size_t peak_contents_bytes_ = 0;
 };
 
 }  // namespace lazuli::heap

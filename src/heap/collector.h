@@ -24,6 +24,7 @@
 #include <vector>
 
 #include "code/object.h"
+#include "heap/contents.h"
 #include "heap/spaces.h"
 #include "heap/tally.h"
 
@@ -131,6 +132,8 @@ class alignas(kCacheLineBytes) Collector {
   void push_condemned(Value* first, size_t count);
   void remember(Value* slot);
   void share();
+  void begin_sample(size_t live_bytes);
+  void sample_pending();
 
   Collection& collection_;
   Spaces& spaces_;
@@ -163,6 +166,7 @@ class alignas(kCacheLineBytes) Collector {
   uint64_t reported_words_ = 0;
   bool has_woken_helper_ = false;
   std::vector<uint32_t> reached_tasks_;
+  ContentsSample sample_;
   alignas(kCacheLineBytes) Tally tally_;  // Of all collections.
 };
 

@@ -195,6 +195,8 @@ class Heap {
   [[nodiscard]] uint64_t own_born_old_bytes() const { return allocator().born_old_bytes; }
   [[nodiscard]] size_t limit_bytes() const { return options_.limit_bytes; }
   [[nodiscard]] const Statistics& statistics() const { return statistics_; }
+  // Under Exclusive. Empty until a major collection has found a megabyte.
+  [[nodiscard]] const Contents& peak_contents() const { return collection_.peak_contents(); }
   [[nodiscard]] Duration age() const {
     return options_.is_timed ? now() - made_at_ : Duration(4 * statistics_.allocated_bytes);
   }

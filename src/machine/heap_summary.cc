@@ -15,14 +15,6 @@ namespace {
 constexpr size_t kMostParts = 4;
 constexpr size_t kLeastPercent = 5;
 
-// The kind, with the code of a thunk or a function.
-Header sort_of(Header header) {
-  const Kind kind = header.kind();
-  if (kind == Kind::Thunk || kind == Kind::Function) return Header::make(kind, header.low());
-  return Header::make(
-      kind == Kind::Array || kind == Kind::Bytes || kind == Kind::Selector ? kind : Kind::Constructor, 0);
-}
-
 std::string describe(Header sort) {
   switch (sort.kind()) {
     case Kind::Thunk:
@@ -35,12 +27,35 @@ std::string describe(Header sort) {
       return "boxed arrays";
     case Kind::Bytes:
       return "unboxed arrays, bytes and large numbers";
+    case Kind::Constructor:
+      return code::shape_marker(sort);
+    case Kind::Remote:
+      return "references to data on other nodes or on disk";
     default:
-      return "evaluated data";
+      return "the runtime's own objects";
   }
 }
 
+using Parts = std::vector<std::pair<size_t, std::string>>;
+
+// With `parts`, the largest first.
+Parts describe(const heap::Contents& contents, Parts parts) {
+  std::map<std::string, size_t> sums;
+  for (const auto& [sort, bytes] : contents) sums[describe(Header{sort})] += bytes;
+  for (const auto& [text, bytes] : sums) parts.emplace_back(bytes, text);
+  std::ranges::sort(parts, std::greater());
+  return parts;
+}
+
 }  // namespace
+
+std::map<std::string, size_t> profile_heap(const heap::Heap& heap) {
+  constexpr size_t kMostProfiledParts = 24;
+  std::map<std::string, size_t> profile;
+  for (const auto& [bytes, text] : describe(heap.peak_contents(), {}))
+    profile[profile.size() < kMostProfiledParts ? text : "other data"] += bytes;
+  return profile;
+}
 
 std::string summarise_heap(Machine& machine, uint32_t running) {
   heap::Heap& heap = machine.heap();
@@ -48,12 +63,11 @@ std::string summarise_heap(Machine& machine, uint32_t running) {
   absl::flat_hash_map<uint64_t, size_t> bytes_by_sort;
   heap.survey([&](Value object) {
     const Header header = object.header();
-    bytes_by_sort[sort_of(header).bits] += header.words() * sizeof(uint64_t);
+    bytes_by_sort[heap::sort_of(header).bits] += header.words() * sizeof(uint64_t);
   });
-  std::vector<std::pair<size_t, std::string>> parts{{machine.stack_bytes(), "calls that have not returned"},
-                                                    {machine.kernel_bytes(), "the memories of kernels"}};
-  for (const auto& [sort, bytes] : bytes_by_sort) parts.emplace_back(bytes, describe({sort}));
-  std::ranges::sort(parts, std::greater());
+  const Parts parts = describe({bytes_by_sort.begin(), bytes_by_sort.end()},
+                               {{machine.stack_bytes(), "calls that have not returned"},
+                                {machine.kernel_bytes(), "the memories of kernels"}});
 
   const size_t total_bytes =
       heap.statistics().live_bytes + machine.stack_bytes() + machine.kernel_bytes() + 1;

@@ -1,4 +1,4 @@
-// Where a run's time went, by the names of its program.
+// Where a run's time and memory went, by the names of its program.
 #pragma once
 
 #include <map>
@@ -17,7 +17,7 @@ std::map<std::string, double> by_function(const Seconds& by_place, const code::E
   return sums;
 }
 
-// Gives the stats the functions that took the most, the dearest first.
+// Gives the stats the functions and the kinds of data that took the most, the dearest first.
 void name_profile(wire::Tally& tally, const code::Executable& executable);
 
 }  // namespace lazuli::node

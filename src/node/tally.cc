@@ -36,6 +36,11 @@ bool is_sound(const google::protobuf::Map<uint64_t, double>& by_place) {
          std::ranges::all_of(by_place, [](const auto& one) { return is_amount(one.second); });
 }
 
+bool is_sound(const google::protobuf::Map<std::string, uint64_t>& heap) {
+  return heap.size() <= worker::kMaxCounters &&
+         std::ranges::all_of(heap, [](const auto& one) { return one.first.size() <= worker::kMaxNameBytes; });
+}
+
 bool is_sound(const store::Stats& stats) {
   const auto is_counter = [](const auto& one) {
     return one.first.size() <= worker::kMaxNameBytes && is_amount(one.second);
@@ -125,7 +130,7 @@ void merge_smallest_pair(google::protobuf::RepeatedPtrField<wire::Timeline>& tim
 wire::Tally take_from_worker(wire::Tally claimed) {
   if (!is_sound(claimed.stats()) || static_cast<size_t>(claimed.timelines_size()) > heap::kMaxEvaluators ||
       !std::ranges::all_of(claimed.timelines(), [](const auto& one) { return is_sound(one); }) ||
-      !is_sound(claimed.waits()) || !is_sound(claimed.profile()))
+      !is_sound(claimed.waits()) || !is_sound(claimed.profile()) || !is_sound(claimed.heap()))
     throw Error("its counters make no sense");
   wire::Tally tally;
   add_to(*tally.mutable_stats(), claimed.stats());
@@ -134,6 +139,7 @@ wire::Tally take_from_worker(wire::Tally claimed) {
   tally.mutable_timelines()->Swap(claimed.mutable_timelines());
   tally.mutable_waits()->swap(*claimed.mutable_waits());
   tally.mutable_profile()->swap(*claimed.mutable_profile());
+  tally.mutable_heap()->swap(*claimed.mutable_heap());
   store::Progress& progress = *tally.mutable_progress();
   progress.set_top_sparks(claimed.progress().top_sparks());
   progress.set_top_sparks_done(claimed.progress().top_sparks_done());
@@ -153,6 +159,7 @@ void add_to(wire::Tally& total, const wire::Tally& part) {
     merge_smallest_pair(*total.mutable_timelines());
   for (const auto& [function, seconds] : part.waits()) (*total.mutable_waits())[function] += seconds;
   for (const auto& [place, seconds] : part.profile()) (*total.mutable_profile())[place] += seconds;
+  for (const auto& [name, bytes] : part.heap()) (*total.mutable_heap())[name] += bytes;
   for (const auto& [id, machine] : part.machines()) add_to((*total.mutable_machines())[id], machine);
 }
 

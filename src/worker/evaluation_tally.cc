@@ -5,6 +5,7 @@
 #include "code/code_place.h"
 #include "graph/names/tables.h"
 #include "graph/snapshots/innards.h"
+#include "machine/heap_summary.h"
 #include "machine/spill/bales.h"
 #include "worker/evaluation.h"
 
@@ -131,6 +132,9 @@ void Evaluation::count(wire::Tally& tally) {
   (*stats.mutable_more())["max_collection_seconds"] = seconds(heap.collection_time);
   (*stats.mutable_more())["max_pause_seconds"] = seconds(pauses_.total());
   timeline_.encode_profile(tally);
+  tally.clear_heap();
+  for (const auto& [name, bytes] : machine::profile_heap(machine_.heap()))
+    (*tally.mutable_heap())[name] = bytes;
   tally.clear_waits();
   for (const auto& [address, time] : waits_)
     (*tally.mutable_waits())[code::place_in_code(address)] += seconds(time);

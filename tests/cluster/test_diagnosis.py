@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from harness import ENDLESS
+from harness import ENDLESS, wait_for
 
 HEAD = """import Control.Parallel.Strategies
 slow :: Int -> Int
@@ -81,3 +81,45 @@ def test_out_of_memory_says_what_filled_it(lazuli, program, command):
                      "main = readLn >>= \\n -> print (sum (tally [1 .. n]))\n")
     message = lazuli.fails(1, *command, "--memory=50M", source, input=b"100000000")
     assert "%  unevaluated expressions from `Main.tally`" in message, message
+
+
+# It keeps a list by reading it twice. A cell has three words, and a `Game` five.
+READ_TWICE = """import Control.Parallel
+data Game = Game !Int !Int !Int !Int
+{-# NOINLINE games #-}
+games :: Int -> [Game]
+games n = [g | i <- [1 .. n], let g = Game i n i n, g `seq` True]
+{-# NOINLINE spin #-}
+spin :: Int -> Int
+spin n = if n <= 0 then n else spin (n `mod` 1000 + 1)
+main = do
+  [n, turns] <- map read . words <$> getLine
+  let gs = games n
+  print (sum [a | Game a _ _ _ <- gs] `pseq` spin turns `pseq` length gs)
+"""
+
+
+@pytest.mark.parametrize("words, memory, state", [(b"500000 0", "200M", "saved"), (b"500000 1", "200M", "running"),
+                                                  (b"100000000 0", "30M", "failed")])
+def test_a_heap_profile_names_constructors(cluster, program, words, memory, state):
+    job = cluster.submit("--time-limit=120", "--memory", memory, program(READ_TWICE), input=words)
+    parts = wait_for(lambda: cluster.status(job)["state"] == state
+                     and json.loads(cluster.ok("profile", "--heap", "--json", job)), "a profile")
+    cluster.ok("cancel", job)
+    games, cells = parts[:2]
+    assert games["data"] == "values of `Game`" and round(8 * games["share"]) == 5 and games["bytes"] > 500_000
+    assert cells["data"].startswith("values of `:`") and round(8 * cells["share"]) == 3
+    assert state != "failed" or "%  values of `Game`" in cluster.status(job)["error"]
+
+
+@pytest.mark.parametrize("dear, name", [("length (nub [i * k `rem` 1009 | i <- [1 .. 500]])", "Data.List.nub"),
+                                        ("if k < 2 then k else dear (k `div` 2) + dear (k - k `div` 2 - 1)", "dear")])
+def test_a_profile_shows_what_is_dear_within_a_function(cluster, program, dear, name):
+    job = cluster.submit(program("import Data.List\n{-# NOINLINE score #-}\nscore :: Int -> Int\n"
+                                 "score n = cheap n + dear (100 * n) where\n"
+                                 "  cheap k = sum (take 3 (sort [i * k `rem` 97 | i <- [1 .. 20]]))\n"
+                                 f"  dear k = {dear}\nmain = print (sum (map score [1 .. 2000]))\n"))
+    cluster.ok("result", "--wait", job)
+    first = json.loads(cluster.ok("profile", "--json", job))[0]
+    assert first["function"] == "Main.score" and first["locals"][0]["function"].startswith(name), first
+    assert f"- {name}" in cluster.ok("profile", job).splitlines()[2]

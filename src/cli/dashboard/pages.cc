@@ -69,10 +69,10 @@ void add_nodes(Html& page, const store::NodeList& list) {
                  });
 }
 
-void add_profile(Html& page, const store::Stats& stats) {
-  const std::vector<ProfilePart> parts = profile_parts(stats);
-  page.add("<h2>Profile</h2>");
-  page.add_table(profile_table(parts), "Nothing has been recorded.",
+void add_profile(Html& page, std::string_view title, const std::vector<ProfilePart>& parts,
+                 Table (*table_of)(const std::vector<ProfilePart>&)) {
+  page.add("<h2>{}</h2>", title);
+  page.add_table(table_of(parts), "Nothing has been recorded.",
                  [&](size_t row, size_t column, const std::string& text) {
                    if (column == 0) add_bar(page, parts[row].share);
                    page.add("{}", text);
@@ -159,7 +159,8 @@ void Pages::add_job(Html& page, const Hash& job) {
     } catch (const store::StoreError& error) {
       page.add("<p class=quiet>{}</p>", error.what());
     }
-    add_profile(page, status.stats());
+    add_profile(page, "Profile", profile_parts(status.stats()), profile_table);
+    add_profile(page, "Memory", heap_parts(status.stats()), heap_table);
     const std::string& log = status.stats().log();
     page.add("<h2>Log</h2>");
     log.empty() ? page.add("<p class=quiet>Empty.</p>") : page.add("<pre>{}</pre>", log);
