@@ -104,3 +104,8 @@ At this rate 10^12 states, which is depth 45, would take about 4 TB of heap and 
 
 Do short jobs stay under 1 s at the slowest 1% on 300 nodes, beside a long search, while a tenth of the nodes fall silent? On one machine 300 busy nodes have a tenth of a core each, so that says nothing.
 And why do a table's nodes lose peers when nothing has failed? That has been seen only over real links. 38 machines of 8 cores are the fewest for the first, and will do for the second.
+
+## The fifth question
+
+What do silent losses of power cost a skewed tree and a table, while users run short jobs? On one machine a killed node's sockets close at once, and a restore crosses no real link.
+Two clusters of eight machines with two cores each will do.
