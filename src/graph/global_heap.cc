@@ -301,7 +301,8 @@ void GlobalHeap::on_listed(Value spark, Header header) {
   parts_->own_results.watch(spark, parts_->tables.code.of(header).number);
 }
 
-void GlobalHeap::on_blocked(Value remote, bool demanded, uint64_t task) {
+void GlobalHeap::on_blocked(Value remote, bool demanded, uint64_t task, size_t readers) {
+  parts_->exchange.buyer().expect_readers(readers);
   parts_->fetcher.enter(follow(remote), demanded, task);
   parts_->deposits.read_ahead(follow(remote));
 }

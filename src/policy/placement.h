@@ -19,6 +19,8 @@ inline constexpr size_t kPlacementsToJudge = 2;
 inline constexpr Duration kWorkPerLook = 25us;
 inline constexpr int64_t kSparksWatched = 256;
 inline constexpr size_t kSparksLearnt = 8;
+// Of one list, in one pause.
+inline constexpr size_t kMostSentOn = 512;
 // The root's first list after so long ends its run, in case it is the first to have its inputs elsewhere.
 inline constexpr Duration kGapBeforeShowing = 500us;
 

@@ -115,8 +115,12 @@ inline constexpr uint64_t kLargestPerMeanColumn = 8;
 inline constexpr uint32_t kWaitsPerWhole = 6;  // For one region, whatever its columns.
 // It buys the regions that what it has read refers to.
 inline Hint kBuyingLeads{"buying_leads"};
-// It buys of new results the columns that it read of the last.
-inline Hint kHabits{"habits"};
-inline constexpr size_t kMaxHabits = 128;
+// A wait for a region that only others lead to spends this part of the credit on either side of the piece.
+inline constexpr int64_t kCreditPerReach = 4;
+// Asking for a range costs as much as moving so many pieces, so short columns are bought in runs.
+inline constexpr uint64_t kPiecesPerRun = 4;
+inline constexpr uint64_t kLongestRun = 16;
+inline constexpr uint64_t kRowsRemembered = 64;
+inline constexpr size_t kMostOrders = 32;
 
 }  // namespace lazuli::policy

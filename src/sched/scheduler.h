@@ -67,7 +67,8 @@ class Scheduler {
 
     // The rest come from the loop's calls.
     // `task` tells one task from another, even after its id is used again.
-    virtual void on_blocked(Value remote, bool demanded, uint64_t task) = 0;
+    // About so many `readers`, which are that task and the sparks like it, are going to run here.
+    virtual void on_blocked(Value remote, bool demanded, uint64_t task, size_t readers) = 0;
     // For a token with the top bit set.
     virtual void on_woken(uint64_t token) = 0;
     // As in GlobalHeap.
@@ -260,6 +261,8 @@ class Scheduler {
   // settling.cc: what the loop does for the evaluators.
   void read_notes(Notes::Page& page, Time now);
   void pass_on(const Tasks::News& news);
+  void send_on_rest(uint32_t code);
+  size_t readers_like(const TaskRecord& task, Value awaited);
   // Returns whether a new spark is still waiting here, and has not been sent to its data.
   bool stays(const Rank& rank, Value thunk, Value sibling, const Arrival& arrival = {});
   void send_to(const net::Peer& node, const Rank& rank, Value thunk, uint32_t hops);
@@ -285,6 +288,7 @@ class Scheduler {
   std::atomic<bool> has_peers_ = false;
   std::atomic<bool> are_peers_at_work_ = false;
   std::atomic<bool> has_sleepers_ = false;
+  uint64_t last_sent_on_ = 0;  // The number of a group.
   Ballast ballast_{machine_.heap(), clock_};
   Pipelines pipelines_;
 

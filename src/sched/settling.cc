@@ -88,8 +88,22 @@ void Scheduler::pass_on(const Tasks::News& news) {
         !listener_.is_input(awaited, Header{task->last_code}))
       tasks_.on_joining(*task);
     listener_.on_blocked(awaited, Tasks::urgency(*task) == Urgency::kDemanded,
-                         id + static_cast<uint64_t>(task->began_at.time_since_epoch().count()));
+                         id + static_cast<uint64_t>(task->began_at.time_since_epoch().count()),
+                         readers_like(*task, awaited));
   }
+}
+
+// The maker of a list keeps only its share.
+size_t Scheduler::readers_like(const TaskRecord& task, Value awaited) {
+  if (!task.grain || machine::remote_kind(awaited) != machine::RemoteKind::Reference) return 1;
+  size_t readers = 1;
+  const size_t nodes = std::max<size_t>(shares_.width() / evaluators_.size(), 1);
+  sparks_.shallowest([&](const Group& group) {
+    if (group.code() == task.grain->code)
+      readers += std::min(group.size(), (group.size() + group.gone()) / (group.is_borrowed() ? 1 : nodes));
+    return false;
+  });
+  return readers;
 }
 
 void Scheduler::read_notes(Notes::Page& page, Time now) {
@@ -109,10 +123,26 @@ void Scheduler::read_notes(Notes::Page& page, Time now) {
   for (const Notes::Listed& listed : page.listed) listener_.on_listed(listed.value, listed.header);
   page.listed.clear();
   for (const Notes::Spark& spark : page.refused) {
-    if (!SparkQueue::is_waiting(spark.thunk) || leave_for_data(spark.rank, spark.thunk, {})) continue;
-    start_here(spark, now);
+    if (!SparkQueue::is_waiting(spark.thunk)) continue;
+    const uint32_t code = spark.thunk.header().low();
+    leave_for_data(spark.rank, spark.thunk, {}) ? send_on_rest(code) : start_here(spark, now);
   }
   page.refused.clear();
+}
+
+// The inputs of a list may have left since it was made. Otherwise each of its sparks would find that out in a
+// pause of its own.
+void Scheduler::send_on_rest(uint32_t code) {
+  const Group* group = sparks_.shallowest([&](const Group& one) { return one.code() == code; });
+  if (group == nullptr || std::exchange(last_sent_on_, group->number()) == group->number()) return;
+  Rank rank = group->rank();
+  const std::span sparks = group->sparks().first(std::min(group->size(), policy::kMostSentOn));
+  for (const SparkQueue::Spark& spark : sparks) {
+    rank.steps.back() = spark.step;
+    if (SparkQueue::is_waiting(spark.thunk) && may_leave(spark.thunk, code, /*is_sample=*/false))
+      leave_for_data(rank, spark.thunk, {});
+  }
+  push_leaving();
 }
 
 void Scheduler::start_here(const Notes::Spark& spark, Time now) {

@@ -131,7 +131,7 @@ class Evaluation : public Work,
   void give_up_stuck(machine::TaskId attempt) override { scheduler_.tasks().give_up_stuck(attempt); }
   void rest_if_overdue(machine::TaskId task) override { scheduler_.tasks().rest_if_overdue(task); }
 
-  void on_blocked(Value remote, bool demanded, uint64_t task) override;
+  void on_blocked(Value remote, bool demanded, uint64_t task, size_t readers) override;
   void on_woken(uint64_t token) override;
   std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender) override {
     const std::optional<net::Peer> home = global_heap_.place_for(thunk, sibling, sender);

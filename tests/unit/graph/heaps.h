@@ -57,7 +57,7 @@ class Heaps {
       for (int tries = 0; tries < 100 && !handle.get().is_evaluated() && handle.get().kind() == Kind::Remote;
            ++tries) {
         const Time start = lazuli::now();
-        graph.on_blocked(handle.get(), true, task);
+        graph.on_blocked(handle.get(), true, task, readers);
         busy += lazuli::now() - start;
         heaps_.settle();
       }
@@ -92,6 +92,7 @@ class Heaps {
     bool is_dead = false;
     bool is_sealing_held = false;  // The test calls stream() and seal() itself.
     uint64_t task = 0;             // On whose behalf force() waits.
+    size_t readers = 1;            // That task, and the sparks like it that are to follow.
     Duration busy{};               // The real time that its messages and steps have taken.
   };
 

@@ -355,22 +355,24 @@ TEST_P(Outboxes, AReaderOfOneColumnGetsLittleElseInAFewWaits) {
   EXPECT_LT(bytes_sent(), kRows * (3 * kPartBytes + 30 * columns_));
 }
 
-TEST_P(Outboxes, TheColumnsOfTheLastRoundComeUnaskedUntilTheyAreNoLongerRead) {
+TEST_P(Outboxes, TheColumnsOfABatchOfSparksComeTogetherAndThoseOfEarlierRoundsDoNot) {
+  constexpr size_t kBatch = 8;
   const auto round = [&](size_t first) {
-    const size_t before = bytes_sent();
+    const size_t bytes_before = bytes_sent();
+    const uint64_t waits_before = waits();
     make_round();
-    for (size_t column = first; column < first + 4; ++column, ++heaps_[0].task) {
+    for (size_t column = first; column < first + kBatch; ++column, ++heaps_[0].task) {
+      heaps_[0].readers = first + kBatch - column;
       for (size_t row = 0; row < kRows; ++row) read(row, column);
     }
-    return bytes_sent() - before;
+    return std::pair(waits() - waits_before, bytes_sent() - bytes_before);
   };
-  round(0);
-  const uint64_t before = waits();
-  const size_t steady_bytes = round(0);
-  EXPECT_EQ(waits(), before);
-  round(10);
-  round(10);
-  EXPECT_LT(round(10), steady_bytes * 5 / 4);
+  EXPECT_LE(round(0).first, 4);
+  for (const size_t first : {0, 10, 20}) {
+    const auto [waits, bytes] = round(first);
+    EXPECT_LE(waits, 2);
+    EXPECT_LT(bytes, kRows * ((kBatch + 1) * kPartBytes + 60 * columns_));
+  }
 }
 
 TEST_P(Outboxes, AReaderOfOneRowGetsThatAndNoOther) {

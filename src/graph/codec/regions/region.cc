@@ -24,12 +24,25 @@ PieceRange Region::below(uint32_t piece, uint32_t span, uint64_t budget_bytes, b
           end};
 }
 
+PieceRange Region::around(PieceRange range, uint64_t reach_bytes) const {
+  const auto reach = static_cast<uint32_t>(std::min(reach_bytes, manifest_.bytes) / mean_piece_bytes());
+  return {range.first - std::min(range.first, reach),
+          range.end + std::min(manifest_.pieces - range.end, reach)};
+}
+
+PieceRange Region::below(ColumnRun run, uint64_t budget_bytes) const {
+  const std::vector<PieceRange>& columns = manifest_.columns;
+  if (run.first >= columns.size() || run.count == 0) return {};
+  const uint32_t first = columns[run.first].first;
+  const uint32_t end = columns[std::min<uint64_t>(columns.size(), uint64_t{run.first} + run.count) - 1].end;
+  return end <= first ? PieceRange{} : below(end - 1, end - first, budget_bytes, false);
+}
+
 uint32_t Region::column_of(uint32_t piece) const {
   if (label.column != kNoColumn || !is_known()) return label.column;
   const std::vector<PieceRange>& columns = manifest_.columns;
-  const auto found = std::ranges::find_if(
-      columns, [&](PieceRange column) { return column.first <= piece && piece < column.end; });
-  return found == columns.end() ? kNoColumn : found - columns.begin();
+  const auto found = std::ranges::upper_bound(columns, piece, {}, &PieceRange::end);
+  return found == columns.end() || piece < found->first ? kNoColumn : found - columns.begin();
 }
 
 PieceRange Region::add(uint32_t first, uint64_t total_bytes, uint64_t offset_bytes, std::string_view bytes) {

@@ -56,7 +56,7 @@ struct Manifest {
   bool is_deep = false;  // As a long list is.
   uint32_t commons = 0;  // The first so many pieces. See Note [Pieces].
   std::vector<Region*> bases;
-  // If its root is a directory: what lies below each element. They may be for different readers.
+  // If its root is a directory: what lies below each element, in order. They may be for different readers.
   std::vector<PieceRange> columns;
 
   // Later regions must not build on it, or the versions of a structure would keep each other for ever.
@@ -145,6 +145,10 @@ class Region {
   // columns nothing lies, unless it `takes_columns`.
   [[nodiscard]] PieceRange below(uint32_t piece, uint32_t span, uint64_t budget_bytes,
                                  bool takes_columns) const;
+  // The range, and about `reach_bytes` on either side of it.
+  [[nodiscard]] PieceRange around(PieceRange range, uint64_t reach_bytes) const;
+  // What lies below a run of columns, as far as it has them. At most about `budget_bytes`.
+  [[nodiscard]] PieceRange below(ColumnRun run, uint64_t budget_bytes) const;
   // The column that a piece belongs to, or kNoColumn. It need not be Known.
   [[nodiscard]] uint32_t column_of(uint32_t piece) const;
   // Takes the next `bytes` of a run of pieces, and returns their range once the run is whole. Only a run of

@@ -650,7 +650,11 @@ void Sealer::decline() {
 void Sealer::finish() {
   const uint32_t commons = manifest_.commons;
   manifest_.pieces += commons;
-  for (PieceRange& column : manifest_.columns) column = {commons + column.first, commons + column.end};
+  for (uint32_t end = commons; PieceRange & column : manifest_.columns) {
+    column =
+        column.size() == 0 ? PieceRange{end, end} : PieceRange{commons + column.first, commons + column.end};
+    end = column.end;
+  }
   blocks_.insert(blocks_.begin(), std::move_iterator(common_blocks_.begin()),
                  std::move_iterator(common_blocks_.end()));
   ways_out_.hand_to(region_, manifest_, heap_);

@@ -18,6 +18,15 @@ class Region;
 
 inline constexpr uint32_t kNoColumn = UINT32_MAX;
 
+// Neighbouring columns. Their pieces lie side by side.
+struct ColumnRun {
+  uint32_t first = 0;
+  uint32_t count = 0;
+
+  [[nodiscard]] uint32_t end() const { return first + count; }
+  [[nodiscard]] bool has(uint32_t column) const { return column - first < count; }
+};
+
 // A reference that a task has been handed, to what is not here: by a packet, or by a piece of another region.
 struct Lead {
   static constexpr size_t kMostKept = size_t{1} << 16;
@@ -28,7 +37,6 @@ struct Lead {
 };
 
 struct Family {
-  static constexpr size_t kManyHabits = 12;
   static constexpr uint64_t kAskBytes = 1024;  // That cost as much as a range by itself does.
 
   // Where a task last waited.
@@ -40,12 +48,12 @@ struct Family {
     uint32_t readings = 0;  // Of that column, by then.
   };
 
-  // A column that this node has waited for, and is likely to read in the next round too.
-  struct Habit {
-    uint32_t column = 0;
-    uint32_t readings = 0;  // These two are as of when it was last seen to have been read.
-    uint64_t family_readings = 0;
-    uint64_t bought = 0;  // Since then.
+  // Columns that are wanted of the members from one serial up to another.
+  struct Order {
+    ColumnRun run;
+    uint64_t first_serial = 0;
+    uint64_t end_serial = 0;
+    uint64_t next_serial = first_serial;  // Those before it have been bought.
   };
 
   std::vector<Region*>
@@ -63,24 +71,19 @@ struct Family {
   std::atomic<uint64_t> changes = 0;       // It rises whenever there is more to buy whole.
   std::pair<uint64_t, uint64_t> sated_at;  // That and the last place, when there was nothing left.
   size_t prune_at = 0;
-  std::vector<Lead> leads;  // The last is bought first.
-  std::vector<Habit> habits;
-  uint64_t habit_serial = 0;                    // Of the last member that they were bought from.
+  std::vector<Lead> leads;                      // The last is bought first.
+  std::vector<Order> orders;                    // The newest is last.
   absl::flat_hash_map<uint64_t, Place> places;  // By task.
-  uint64_t mean_bytes = 0;                      // Of the latest whose manifests have come.
-  uint64_t column_bytes = 0;                    // Likewise.
-  bool has_columns = false;                     // Likewise.
-  bool is_crossed = false;                      // A task has waited for two of them.
-  bool is_read_in_rows = false;                 // A task has waited for two columns of one.
+  uint64_t manifests = 0;
+  uint64_t mean_bytes = 0;       // Of the latest whose manifests have come.
+  uint64_t column_bytes = 0;     // Likewise, over many more of them.
+  bool has_columns = false;      // Likewise.
+  bool is_crossed = false;       // A task has waited for two of them.
+  bool is_read_in_rows = false;  // A task has waited for two columns of one.
 
   std::atomic<uint32_t>& readings_of(uint32_t column) { return readings[column % readings.size()]; }
   [[nodiscard]] uint64_t worth_bytes() const { return read_bytes + all_readings * kAskBytes; }
-  // Asking for many small columns costs more than the others would.
-  [[nodiscard]] bool takes_rows() const {
-    return is_read_in_rows ||
-           (habits.size() >= kManyHabits && 2 * habits.size() * (column_bytes + kAskBytes) > mean_bytes);
-  }
-  [[nodiscard]] bool is_read_in_columns() const { return has_columns && !takes_rows(); }
+  [[nodiscard]] bool is_read_in_columns() const { return has_columns && !is_read_in_rows; }
 };
 
 struct Supply {
@@ -95,9 +98,9 @@ struct Supply {
   std::vector<PeerId> readers;  // Who have opened it here, in order.
   uint64_t awaited = 0;       // Answers: the manifest, and pieces. The source is watched while there are any.
   int64_t charged_bytes = 0;  // For what the manifest will promise.
-  std::vector<bool> is_asked;     // For each piece: it is on its way.
-  std::vector<uint32_t> columns;  // To ask for, once the manifest has come.
-  uint32_t bought = 0;            // So many of the last pieces have been here, or are on their way.
+  std::vector<bool> is_asked;      // For each piece: it is on its way.
+  std::vector<ColumnRun> columns;  // To ask for, once the manifest has come.
+  uint32_t bought = 0;             // So many of the last pieces have been here, or are on their way.
 };
 
 }  // namespace lazuli::graph

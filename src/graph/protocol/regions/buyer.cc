@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <iterator>
+#include <ranges>
 #include <utility>
 
 #include "graph/codec/packet.h"
@@ -76,14 +78,12 @@ void Buyer::want(Value remote, uint64_t task) {
                 region.label.column != kNoColumn},
                task);
   earn(family, region.home(), earns(region, reference.piece) ? 1 : 0, {});
-  if (family.is_read_in_columns()) buy_habits(family);
   ++region.supply.waits;
+  const bool is_row = region.is_rooted && family.is_read_in_columns();
+  if (is_row) order_column(region, family.last.column);
   ask_for(region, reference.piece, reference.span);
   if (region.is_rooted && region.supply.waits >= policy::kWaitsPerWhole) buy_rest(region);
-  sort_leads();
-  buy_leads(family);
-  if (region.is_rooted)
-    family.is_read_in_columns() ? buy_column(family, family.last.column) : buy_whole(family);
+  has_waited_ = true;
   post_.flush();
 }
 
@@ -167,20 +167,14 @@ void Buyer::wake() {
         region.supply.family->credit_bytes);
     if (earns(region, wait.piece))
       earn(*region.supply.family, region.home(), 0, tables_.host.now() - wait.since);
-    return true;
+    return has_waited_ = true;
   });
-  spend();
 }
 
 void Buyer::note_place(Family& family, Family::Place place, uint64_t task) {
   if (family.places.size() == policy::kRememberedTasks) family.places.clear();
   place.readings = family.readings_of(place.column);
   family.last = place;
-  if (place.column != kNoColumn) {
-    std::erase_if(family.habits, [&](Family::Habit habit) { return habit.column == place.column; });
-    if (family.habits.size() == policy::kMaxHabits) family.habits.erase(family.habits.begin());
-    family.habits.push_back({place.column, place.readings, family.all_readings});
-  }
   const auto [found, is_new] = family.places.try_emplace(task, place);
   const Family::Place before = found->second;
   const bool is_later_part = place.is_part && place.column > before.column &&
@@ -230,9 +224,20 @@ void Buyer::ask_for(Region& region, uint32_t piece, uint32_t span) {
   const Family& family = *region.supply.family;
   const int64_t credit_bytes =
       std::max(family.credit_bytes, static_cast<int64_t>(policy::kFreePieces * regions_.sizes().piece_bytes));
+  // Other regions lead here, to pieces that lie side by side.
+  const uint64_t reach_bytes =
+      region.is_rooted ? 0 : std::max<int64_t>(family.credit_bytes, 0) / policy::kCreditPerReach;
   if (region.state() == Region::State::Named) {
     const auto likely_bytes = static_cast<int64_t>(std::max(family.mean_bytes, region.label.estimate_bytes));
-    open(region, {piece, span, static_cast<uint64_t>(credit_bytes), family.takes_rows(), true},
+    open(region,
+         {piece,
+          span,
+          static_cast<uint64_t>(credit_bytes),
+          family.is_read_in_rows,
+          true,
+          false,
+          {},
+          reach_bytes},
          family.is_read_in_columns() && region.label.column == kNoColumn
              ? 0
              : std::min(credit_bytes, likely_bytes));
@@ -240,63 +245,76 @@ void Buyer::ask_for(Region& region, uint32_t piece, uint32_t span) {
   if (!region.is_known() || region.supply.is_asked[region.index_of(piece)]) return;
   const PieceRange range = region.below(piece, span, credit_bytes, false);
   ask(region, range, true);
-  if (region.is_rooted || !policy::kBuying) return;
-  // Other regions lead here, to pieces that lie side by side. Each further wait buys twice as many of those.
-  const auto reach =
-      static_cast<uint32_t>(std::min<uint64_t>((uint64_t{1} << std::clamp(region.supply.waits, 1U, 24U)) - 2,
-                                               credit_bytes / region.mean_piece_bytes()));
-  ask(region,
-      {range.first - std::min(range.first, reach), std::min(range.end + reach, region.manifest().pieces)},
-      false);
+  ask(region, region.around(range, reach_bytes), false);
 }
 
-void Buyer::buy_column(Family& family, uint32_t column) {
-  visit_siblings(family, [&](Region& region) {
-    buy_columns(region, {&column, column == kNoColumn ? 0U : 1U});
-    return family.credit_bytes > 0;
-  });
+// The sparks of a list read its columns in order, and go to a node in batches.
+ColumnRun Buyer::run_from(const Region& region, uint32_t column) const {
+  if (column == kNoColumn) return {};
+  const uint64_t least_bytes =
+      region.label.column == kNoColumn ? policy::kPiecesPerRun * regions_.sizes().piece_bytes : 0;
+  const uint64_t least =
+      std::min(least_bytes / (1 + region.supply.family->column_bytes), policy::kLongestRun);
+  return {column, static_cast<uint32_t>(std::max(readers_, least))};
 }
 
-void Buyer::buy_habits(Family& family) {
-  const std::span fresh(std::ranges::upper_bound(family.members, family.habit_serial, {}, serial_of),
-                        family.members.end());
-  if (!policy::kHabits || fresh.empty()) return;
-  family.habit_serial = serial_of(fresh.back());
-  if (!family.is_crossed) return;
-  for (Family::Habit& habit : family.habits) {
-    if (const uint32_t readings = family.readings_of(habit.column); readings != habit.readings)
-      habit = {habit.column, readings, family.all_readings};
+// Of the region itself and, if tasks cross the family, of its cohort and all later members.
+void Buyer::order_column(Region& region, uint32_t column) {
+  Family& family = *region.supply.family;
+  const ColumnRun run = run_from(region, column);
+  if (region.state() == Region::State::Named) region.supply.columns = {run};
+  const std::vector<Region*>& members = family.members;
+  const auto own = std::ranges::lower_bound(members, region.supply.serial, {}, serial_of);
+  if (own == members.end()) return;
+  const auto reach = family.is_crossed ? static_cast<ptrdiff_t>(policy::kMaxSiblings) : 0;
+  const auto first =
+      std::ranges::lower_bound(own - std::min(own - members.begin(), reach), own, region.supply.cohort, {},
+                               [](const Region* member) { return member->supply.cohort; });
+  Family::Order wanted{run, serial_of(*first), 1 + serial_of(own[std::min(members.end() - own - 1, reach)])};
+  for (Family::Order& order : family.orders | std::views::reverse) {
+    if (order.first_serial > wanted.first_serial || order.end_serial < wanted.end_serial) continue;
+    if (run.count == 0 || order.run.has(column)) return;
+    if (order.next_serial != order.first_serial || run.first > order.run.end() || order.run.first > run.end())
+      continue;
+    const uint32_t least = std::min(run.first, order.run.first);
+    order.run = {least, std::max(run.end(), order.run.end()) - least};
+    return;
   }
-  // It has been passed over, while a good part of the others have been read.
-  std::erase_if(family.habits, [&, others = 1 + family.habits.size() / 4](const Family::Habit& habit) {
-    return habit.bought > 0 && family.all_readings - habit.family_readings >
-                                   others * std::max<uint64_t>(habit.bought, policy::kReadingsOfAColumn);
-  });
-  std::vector<uint32_t> columns;
-  for (Family::Habit& habit : family.habits) {
-    columns.push_back(habit.column);
-    habit.bought += std::ranges::count_if(fresh, [&](const Region* region) {
-      return region->label.column == kNoColumn || region->label.column == habit.column;
-    });
-  }
-  for (Region* region : fresh) buy_columns(*region, columns);
+  if (family.orders.size() == policy::kMostOrders) family.orders.erase(family.orders.begin());
+  family.orders.push_back(wanted);
+  // The waits of the sparks that follow are paid in advance.
+  const auto rows = static_cast<uint64_t>(own - first + std::min(members.end() - own - 1, reach) + 1);
+  const auto advance_bytes =
+      static_cast<int64_t>(column == kNoColumn ? 0 : rows * (readers_ - 1) * family.column_bytes);
+  family.credit_bytes = std::min(family.credit_bytes + advance_bytes, most_credit_bytes());
 }
 
-void Buyer::buy_columns(Region& region, std::span<const uint32_t> columns) {
+void Buyer::buy_orders(Family& family) {
+  const std::vector<Region*>& members = family.members;
+  for (Family::Order& order : family.orders) {
+    if (order.next_serial >= order.end_serial) continue;
+    auto member = std::ranges::lower_bound(members, order.next_serial, {}, serial_of);
+    for (; member != members.end() && serial_of(*member) < order.end_serial; ++member) {
+      if (family.credit_bytes <= 0) return;
+      if ((*member)->is_rooted) buy_columns(**member, order.run);
+      order.next_serial = serial_of(*member) + 1;
+    }
+    order.next_serial = order.end_serial;
+  }
+}
+
+void Buyer::buy_columns(Region& region, ColumnRun run) {
   const Family& family = *region.supply.family;
   if (region.is_cut_off || family.credit_bytes <= 0) return;
   if (region.label.column != kNoColumn) {
-    if (std::ranges::count(columns, region.label.column) > 0) buy_rest(region);
-  } else if (region.state() == Region::State::Named) {
-    const uint64_t column_bytes = std::max(family.column_bytes, regions_.sizes().piece_bytes);
-    open(region,
-         {.budget_bytes = policy::kLargestPerMeanColumn * column_bytes,
-          .columns = {columns.begin(), columns.end()}},
-         static_cast<int64_t>((1 + columns.size()) * column_bytes));
+    if (run.has(region.label.column)) buy_rest(region);
   } else if (region.is_known()) {
-    for (const uint32_t column : columns) ask_for_column(region, column);
+    ask_for_columns(region, run);
   } else {
-    region.supply.columns.insert(region.supply.columns.end(), columns.begin(), columns.end());
+    region.supply.columns.push_back(run);
+    const uint64_t bytes = std::max((1 + run.count) * family.column_bytes, regions_.sizes().piece_bytes);
+    if (region.state() == Region::State::Named)
+      open(region, {.budget_bytes = policy::kLargestPerMeanColumn * bytes}, static_cast<int64_t>(bytes));
   }
 }
 
@@ -345,12 +363,15 @@ void Buyer::ask_for_commons(Region& region) {
     ask(region, region.below(commons - 1, commons, region.supply.family->credit_bytes, false), false);
 }
 
-void Buyer::ask_for_column(Region& region, uint32_t column) {
-  const std::vector<PieceRange>& columns = region.manifest().columns;
-  const int64_t credit_bytes = region.supply.family->credit_bytes;
-  if (column >= columns.size() || columns[column].size() == 0 || credit_bytes <= 0) return;
-  ask_for_commons(region);
-  ask(region, region.below(columns[column].end - 1, columns[column].size(), credit_bytes, false), false);
+// All of a usual run comes, whatever the credit, since its order will not come back to it.
+void Buyer::ask_for_columns(Region& region, ColumnRun run) {
+  const Family& family = *region.supply.family;
+  const uint64_t usual_bytes = policy::kLargestPerMeanColumn * run.count * family.column_bytes;
+  const PieceRange range =
+      region.below(run, std::max(static_cast<int64_t>(usual_bytes), family.credit_bytes));
+  if (range.size() == 0) return;
+  if (family.credit_bytes > 0) ask_for_commons(region);
+  ask(region, range, false);
 }
 
 void Buyer::buy_whole(Family& family) {
@@ -376,7 +397,7 @@ bool Buyer::buy_rest(Region& region) {
       return false;
     const int64_t cost_bytes = std::min(family.credit_bytes, static_cast<int64_t>(likely_bytes));
     open(region,
-         {.budget_bytes = 2 * static_cast<uint64_t>(cost_bytes), .takes_columns = family.takes_rows()},
+         {.budget_bytes = 2 * static_cast<uint64_t>(cost_bytes), .takes_columns = family.is_read_in_rows},
          cost_bytes);
   }
   if (!region.is_known()) return true;
@@ -393,19 +414,20 @@ bool Buyer::buy_rest(Region& region) {
 
 bool Buyer::can_spend() const {
   const size_t lot_bytes = regions_.sizes().message_bytes;
-  return !buying_.empty() &&
-         (heard_ != regions_.heard() || std::ranges::any_of(buying_, [&](const Family* family) {
-            return family->worth_bytes() - family->earning_bytes >= lot_bytes;
-          }));
+  return !buying_.empty() && (has_waited_ || heard_ != regions_.heard() ||
+                              std::ranges::any_of(buying_, [&](const Family* family) {
+                                return family->worth_bytes() - family->earning_bytes >= lot_bytes;
+                              }));
 }
 
 void Buyer::spend() {
   heard_ = regions_.heard();
+  has_waited_ = false;
   sort_leads();
   for (Family* family : buying_) {
     earn(*family, kSelf, 0, {});
     buy_leads(*family);
-    family->is_read_in_columns() ? buy_habits(*family) : buy_whole(*family);
+    family->is_read_in_columns() ? buy_orders(*family) : buy_whole(*family);
   }
   post_.flush();
 }
@@ -424,6 +446,7 @@ void Buyer::expect(Region& region, int64_t answers) {
 void Buyer::open(Region& region, Opening opening, int64_t cost_bytes) {
   region.set_state(Region::State::Busy);
   opening.is_direct = region.supply.is_direct;
+  std::ranges::copy(region.supply.columns, std::back_inserter(opening.columns));
   region.supply.family->credit_bytes -= region.supply.charged_bytes = cost_bytes;
   expect(region, 1);
   opening.write(post_.add(region.supply.source, RegionStep::Open, region.label.address));
@@ -498,7 +521,10 @@ void Buyer::on_manifest(ByteReader& in, PeerId from, Address address) {
   const uint64_t bytes = region->manifest().bytes;
   family.mean_bytes = family.mean_bytes == 0 ? bytes : (family.mean_bytes + bytes) / 2;
   family.has_columns = !region->manifest().columns.empty() || region->label.column != kNoColumn;
-  family.column_bytes = family.mean_bytes / std::max<size_t>(region->manifest().columns.size(), 1);
+  // Rows may differ much in size.
+  const uint64_t column_bytes = bytes / std::max<size_t>(region->manifest().columns.size(), 1);
+  const uint64_t rows = std::min(++family.manifests, policy::kRowsRemembered);
+  family.column_bytes = ((rows - 1) * family.column_bytes + column_bytes + rows / 2) / rows;
   family.credit_bytes += std::exchange(supply.charged_bytes, 0);
   supply.is_asked.resize(pieces);
   for (const auto [first, end] : promised)
@@ -509,7 +535,7 @@ void Buyer::on_manifest(ByteReader& in, PeerId from, Address address) {
                                  : static_cast<void>(++family.changes);
   expect(*region, coming);
   expect(*region, -1);
-  for (const uint32_t column : std::exchange(supply.columns, {})) ask_for_column(*region, column);
+  for (const ColumnRun run : std::exchange(supply.columns, {})) ask_for_columns(*region, run);
 }
 
 void Buyer::on_pieces(ByteReader& in, PeerId from, Address address) {

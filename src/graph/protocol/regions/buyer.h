@@ -7,9 +7,9 @@
 // owner reads is never asked for.
 // Before those come its leads. A region to whose root nothing here has led is bought only by its leads.
 //
-// Of regions with columns it buys only the column that was waited for, as an exchange needs, until one task
-// has waited for two columns of the same region. A node mostly reads the same columns in each round, so it
-// buys those as soon as it hears of further regions, for as long as they are read.
+// Of regions with columns it buys only some, as an exchange needs, until one task has waited for two columns
+// of the same region. A wait *orders* its column and the next ones, one for each spark of that code that is
+// still to run on this node. They lie side by side, so each region gives them as one range.
 #pragma once
 
 #include <cstdint>
@@ -30,8 +30,12 @@ class Buyer {
   // These two need a pause.
 
   // Something waits for a reference. It is resolved, now or by wake(): to its value, or to a placeholder.
+  // All that it does not wait for is left to spend(), which comes after the pause.
   void want(Value remote, uint64_t task);
   void wake();
+
+  // For the next want(): so many sparks like that task's, with itself, are going to run here.
+  void expect_readers(uint64_t count) { readers_ = count; }
 
   // These throw Error on malformed input.
   void on_manifest(ByteReader& in, PeerId from, Address address);
@@ -76,12 +80,14 @@ class Buyer {
   [[nodiscard]] int64_t most_credit_bytes() const;
   void earn(Family& family, PeerId source, uint64_t waits, Duration waited);
   void ask_for(Region& region, uint32_t piece, uint32_t span);
-  void buy_column(Family& family, uint32_t column);
-  void buy_columns(Region& region, std::span<const uint32_t> columns);
+  [[nodiscard]] ColumnRun run_from(const Region& region, uint32_t column) const;
+  // A task waits for that column of the region, or is on its way to it.
+  void order_column(Region& region, uint32_t column);
+  void buy_orders(Family& family);
+  void buy_columns(Region& region, ColumnRun run);
+  void ask_for_columns(Region& region, ColumnRun run);
   // Its family has credit.
   void ask_for_commons(Region& region);
-  void ask_for_column(Region& region, uint32_t column);
-  void buy_habits(Family& family);
   void sort_leads();
   void buy_leads(Family& family);
   // Returns whether it is done with the lead.
@@ -102,7 +108,9 @@ class Buyer {
   std::vector<Address> relayed_;  // Regions for which a relay may have been asked.
   size_t checked_relays_ = 0;     // How many of those the last check left.
   std::vector<Family*> buying_;   // Those that a task has waited for.
-  uint64_t heard_ = 0;            // As of the last spend().
+  uint64_t readers_ = 1;
+  bool has_waited_ = false;  // Since the last spend().
+  uint64_t heard_ = 0;       // As of the last spend().
 };
 
 }  // namespace lazuli::graph

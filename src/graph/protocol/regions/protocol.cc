@@ -21,7 +21,11 @@ void Opening::write(ByteWriter& out) const {
   out.byte(is_awaited ? 1 : 0);
   out.byte(is_direct ? 1 : 0);
   out.varint(columns.size());
-  for (const uint32_t column : columns) out.varint(column);
+  for (const ColumnRun run : columns) {
+    out.varint(run.first);
+    out.varint(run.count);
+  }
+  out.varint(reach_bytes);
 }
 
 Opening Opening::read(ByteReader& in) {
@@ -32,7 +36,9 @@ Opening Opening::read(ByteReader& in) {
                   in.byte() != 0,
                   in.byte() != 0};
   opening.columns.resize(in.count());
-  for (uint32_t& column : opening.columns) column = static_cast<uint32_t>(in.varint());
+  for (ColumnRun& run : opening.columns)
+    run = {static_cast<uint32_t>(in.varint()), static_cast<uint32_t>(in.varint())};
+  opening.reach_bytes = in.varint();
   return opening;
 }
 

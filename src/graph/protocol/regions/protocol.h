@@ -32,8 +32,9 @@ struct Opening {
   uint64_t budget_bytes = 0;  // For what lies below the piece, which comes in any case.
   bool takes_columns = false;
   bool is_awaited = false;
-  bool is_direct = false;         // It must not be redirected.
-  std::vector<uint32_t> columns;  // To come too, if it has them.
+  bool is_direct = false;          // It must not be redirected.
+  std::vector<ColumnRun> columns;  // To come too, if it has them.
+  uint64_t reach_bytes = 0;        // On either side of what lies below the piece.
 
   void write(ByteWriter& out) const;
   static Opening read(ByteReader& in);

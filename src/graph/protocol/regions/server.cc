@@ -31,15 +31,19 @@ std::vector<PieceRange> ranges_for(const Region& region, const Opening& opening,
   if (region.index_of(opening.piece) >= manifest.pieces) return {};
   std::vector ranges{region.below(opening.piece, opening.span, opening.budget_bytes, opening.takes_columns)};
   if (opening.takes_columns && opening.piece == piece::kRoot) return ranges;
-  const auto add = [&](PieceRange range) {
-    if (range.size() > 0)
-      ranges.push_back(region.below(range.end - 1, range.size(), opening.budget_bytes, false));
-  };
-  for (const uint32_t column : opening.columns) {
-    if (column < manifest.columns.size()) add(manifest.columns[column]);
+  for (const ColumnRun run : opening.columns) {
+    if (const PieceRange range = region.below(run, opening.budget_bytes); range.size() > 0)
+      ranges.push_back(range);
   }
-  if (ranges.size() > 1 || (opening.piece != piece::kRoot && opening.piece >= manifest.commons))
-    add({0, manifest.commons});
+  const bool is_above_commons = opening.piece != piece::kRoot && opening.piece >= manifest.commons;
+  if (manifest.commons > 0 && (ranges.size() > 1 || is_above_commons))
+    ranges.push_back(region.below(manifest.commons - 1, manifest.commons, opening.budget_bytes, false));
+  // The piece itself goes first.
+  const PieceRange below = ranges.front();
+  const PieceRange wide = region.around(below, opening.reach_bytes);
+  for (const PieceRange side : {PieceRange{below.end, wide.end}, PieceRange{wide.first, below.first}}) {
+    if (side.size() > 0) ranges.push_back(side);
+  }
   return ranges;
 }
 
