@@ -55,6 +55,7 @@ bool Heap::try_eden() {
 void Heap::evacuate_eden(size_t cost_words, absl::FunctionRef<void(Collector&)> trace) noexcept {
   // Collections also count what has been allocated, and drop what is held weakly.
   constexpr size_t kMostEdensPerCollection = 256;
+  constexpr size_t kMostNurseriesPerCollection = 8;
   Eden& eden = edens_[this_evaluator()];
   trace(eden.begin_evacuation());
   const size_t promoted_words = eden.end_evacuation(cost_words);
@@ -62,7 +63,8 @@ void Heap::evacuate_eden(size_t cost_words, absl::FunctionRef<void(Collector&)> 
   own.born_old_bytes += promoted_words * kWordBytes;
   own.uncounted_words += promoted_words;
   if (own.uncounted_words > kMaxUncountedWords) count_old();
-  if (eden.use().allocated_words > kMostEdensPerCollection * Spaces::kEdenWords ||
+  if (eden.use().allocated_words > std::max(kMostEdensPerCollection * Spaces::kEdenWords,
+                                            kMostNurseriesPerCollection * spaces_.nursery_words) ||
       own.remembered[spaces_.side].size() > spaces_.nursery_words / 2)
     request_collection(false);
 }

@@ -39,6 +39,22 @@ TEST(Pacing, PagesAreKeptOverADipButNotForEver) {
   EXPECT_LT(pacing.spare_bytes(), 32 * kMiB);
 }
 
+TEST(Pacing, LongStopsMakeTheLargestNurseriesOnlyWhereMuchSurvives) {
+  const auto settled_bytes = [](size_t limit_bytes, size_t allocated_per_survivor) {
+    Pacing pacing(0, limit_bytes, kThreads, kThreads);
+    for (int i = 0; i < 100; ++i) {
+      const size_t words = kThreads * pacing.nursery_bytes() / kWordBytes;
+      pacing.note({.has_helpers = true},
+                  {.tally = {.allocated_words = words, .promoted_words = words / allocated_per_survivor}}, 0,
+                  {.running = 20ms, .stopped = 20ms});
+    }
+    return pacing.nursery_bytes();
+  };
+  EXPECT_EQ(settled_bytes(16'000 * kMiB, 3), 64 * kMiB);
+  EXPECT_EQ(settled_bytes(16'000 * kMiB, 100), 16 * kMiB);
+  EXPECT_EQ(settled_bytes(1024 * kMiB, 3), 8 * kMiB);
+}
+
 TEST(Pacing, SurvivorsThatLastAreSoonPromotedAtOnceButNotForEver) {
   constexpr size_t kWords = kMiB / kWordBytes;
   for (const size_t recopied_words : {kWords / 4, kWords}) {
