@@ -164,4 +164,5 @@ foreign import prim "BoardTurn" boardTurn :: Int -> Int -> Int
 foreign import prim "BoardBound" boardBound :: Int -> Int -> Int
 foreign import prim "BoardShow" boardShow :: Int -> Bytes -> Int
 foreign import prim "BoardSpend" boardSpend :: Int -> Int -> Int
+foreign import prim "BoardIsShared" boardIsShared :: Int -> Int
 foreign import prim "Attempt" attemptFor :: a -> Int -> Int

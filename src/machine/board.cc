@@ -22,6 +22,15 @@ int64_t word_of(std::string_view words) {
   return static_cast<int64_t>(bits) ^ INT64_MIN;
 }
 
+std::optional<std::string> text_of(std::string_view shown) {
+  for (size_t at = kWordBytes; at + kWordBytes <= shown.size(); at += kWordBytes) {
+    if (word_of(shown.substr(at)) != INT64_MIN) continue;
+    const std::string_view text = shown.substr(at + kWordBytes);
+    return std::string(text.substr(0, text.find('\xff')));
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Board::Board(Options options) : options_(std::move(options)) {}
@@ -32,7 +41,9 @@ Board::Search& Board::find(uint64_t id) {
     for (const auto& [other, search] : searches_) uses.push_back(search.last_use);
     const auto middle = uses.begin() + kMaxSearches / 2;
     std::ranges::nth_element(uses, middle);
-    absl::erase_if(searches_, [&](const auto& entry) { return entry.second.last_use < *middle; });
+    absl::erase_if(searches_, [&](const auto& entry) {
+      return entry.first != kFinds && entry.second.last_use < *middle;
+    });
   }
   Search& search = searches_[id];
   search.last_use = ++uses_;
@@ -62,6 +73,11 @@ bool Board::has_been_used() {
 void Board::close(uint64_t id) {
   const std::scoped_lock guard(lock_);
   searches_.erase(id);
+}
+
+bool Board::is_shared(uint64_t id) {
+  const std::scoped_lock guard(lock_);
+  return find(id).is_shared;
 }
 
 bool Board::improve(std::string& best, std::string_view key) {
@@ -128,16 +144,15 @@ std::optional<Board::Outlook> Board::outlook() {
     outlook.best_cost = word_of(key);
   if (oldest->lowest != INT64_MIN)
     outlook.lower_bound = std::min(oldest->lowest.value_or(0), outlook.best_cost.value_or(INT64_MAX));
-  const std::string_view shown = oldest->shown;
-  for (size_t at = kWordBytes; at + kWordBytes <= shown.size(); at += kWordBytes) {
-    if (word_of(shown.substr(at)) != INT64_MIN) continue;
-    if (word_of(shown) == outlook.best_cost) {
-      const std::string_view text = shown.substr(at + kWordBytes);
-      outlook.best = text.substr(0, text.find('\xff'));
-    }
-    break;
-  }
+  if (!oldest->shown.empty() && word_of(oldest->shown) == outlook.best_cost)
+    outlook.best = text_of(oldest->shown);
   return outlook;
+}
+
+std::optional<std::string> Board::found() {
+  const std::scoped_lock guard(lock_);
+  const auto finds = searches_.find(kFinds);
+  return finds == searches_.end() ? std::nullopt : text_of(finds->second.shown);
 }
 
 std::string Board::take_news(size_t most_bytes) {

@@ -26,6 +26,9 @@ class Board {
     bool is_in_order = false;       // See Note [Searching in order].
   };
 
+  // No search has this id. What is shown under it is the text of a find of `parAnyShowing`.
+  static constexpr uint64_t kFinds = 0;
+
   explicit Board(Options options);
 
   // Gives 0 if the search is to go in order, and needs no board.
@@ -33,6 +36,8 @@ class Board {
   // Whether any search has begun.
   [[nodiscard]] bool has_been_used();
   void close(uint64_t id);
+  // Whether the search began on another node, or another has been heard to take part.
+  [[nodiscard]] bool is_shared(uint64_t id);
   // Gives the least key so far. An empty one is none.
   std::string offer(uint64_t id, std::string_view key);
   // Notes that a turn ends within `left`, and gives what is left of it.
@@ -52,6 +57,7 @@ class Board {
   };
   // Of the oldest search that is under way on this node.
   std::optional<Outlook> outlook();
+  std::optional<std::string> found();
 
   // What has changed in the searches that have reached other nodes.
   [[nodiscard]] bool has_news() const { return has_news_; }

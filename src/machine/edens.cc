@@ -63,6 +63,7 @@ bool is_modest(Primitive primitive, uint64_t a, uint64_t b) {
     case BoardBound:
     case BoardShow:
     case BoardSpend:
+    case BoardIsShared:
     case CharCategory:
     case CharToUpper:
     case CharToLower:

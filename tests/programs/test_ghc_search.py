@@ -1,4 +1,4 @@
-"""The `minimise` that is shipped for GHC ends as Lazuli's does."""
+"""The searches that are shipped for GHC end as Lazuli's do."""
 
 import subprocess
 
@@ -26,3 +26,14 @@ def test_a_bound_that_fails_is_not_passed_over(tmp_path, bound, code, text):
 ])
 def test_a_failure_among_sorted_children_counts_at_the_cost_before_it(tmp_path, children, code, text):
     expect_of_both(tmp_path, f"minimiseSorted id (== 7) (\\n -> if n == 0 then {children} else []) 0", code, text)
+
+
+@pytest.mark.parametrize("items, code, text", [
+    pytest.param('[False, error "an element", True]', 0, "True", id="true-after-a-failure"),
+    pytest.param('[sum [1 .. 3000000] < 0 || error "the slow one", error "the quick one"]',
+                 1, "the slow one", id="leftmost"),
+    pytest.param('(False : error "the tail")', 1, "the tail", id="the-tail"),
+    pytest.param('(error "an element" : error "the tail")', 1, "an element", id="before-the-tail"),
+])
+def test_par_any_fails_only_without_a_true_element_and_then_as_the_leftmost(tmp_path, items, code, text):
+    expect_of_both(tmp_path, f"parAny id {items}", code, text)

@@ -1,12 +1,15 @@
 -- | Lazuli's Control.Parallel.Search for GHC: @ghc -iTHIS-FOLDER Main.hs@.
 --
--- This is the plain definition. It takes nodes in order, by cost and then from the left, on one core, and keeps
--- every open node in memory.
-module Control.Parallel.Search (minimise, minimiseShowing, minimiseSorted) where
+-- These are the plain definitions. 'minimise' takes nodes in order, by cost and then from the left, on one core,
+-- and keeps every open node in memory.
+module Control.Parallel.Search (minimise, minimiseShowing, minimiseSorted, parAny, parAnyShowing) where
 
-import Control.Exception (evaluate)
+import Control.Concurrent
+import Control.Exception
+import Control.Monad (void)
 import Lazuli.Search.InOrder (inOrder)
 import System.IO.Unsafe (unsafePerformIO)
+import System.Timeout (timeout)
 
 minimise :: (node -> Int) -> (node -> Bool) -> (node -> [node]) -> node -> Maybe node
 minimise bound isSolution = inOrder (now . bound) (now . isSolution)
@@ -25,6 +28,36 @@ minimiseSorted bound isSolution children root =
     branches (node : later) = [children node, later]
     ofFirst none _ [] = none
     ofFirst _ f (node : _) = f node
+
+-- | Each element has a thread, which starts when the one before has ended or has had 10 ms. Build with
+-- @-fno-omit-yields@ if a test may loop without allocating.
+parAny :: (a -> Bool) -> [a] -> Bool
+{-# NOINLINE parAny #-}
+parAny test items = unsafePerformIO $ do
+  answer <- newEmptyMVar
+  let judge x = try (evaluate (test x)) >>= \verdict -> case verdict of
+        Right True -> verdict <$ tryPutMVar answer verdict
+        _ -> return verdict
+      -- It carries the outcomes of the elements that were slow or failed, the last first.
+      go earlier list = try (evaluate list) >>= \cell -> case cell of
+        Right (x : later) -> newEmptyMVar >>= \done -> beside (judge x >>= putMVar done) (timeout 10000 (readMVar done)) $
+          \outcome -> case outcome of
+            Just (Right _) -> go earlier later
+            _ -> go (done : earlier) later
+        _ -> do
+          outcomes <- mapM readMVar (reverse earlier)
+          void (tryPutMVar answer (False <$ sequence_ outcomes <* cell))
+  bracket (forkIOWithUnmask (\unmask -> unmask (go [] items))) killThread (\_ -> readMVar answer)
+    >>= either (\failure -> throwIO (failure :: SomeException)) return
+  where
+    -- Only a thread that is still running has to be stopped at the end.
+    beside action wait next = do
+      thread <- forkIO action
+      outcome <- wait `onException` killThread thread
+      maybe (next outcome `finally` killThread thread) (const (next outcome)) outcome
+
+parAnyShowing :: (a -> String) -> (a -> Bool) -> [a] -> Bool
+parAnyShowing _ = parAny
 
 -- | Keeps the optimiser from raising another error in its place.
 now :: a -> a

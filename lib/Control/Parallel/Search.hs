@@ -1,14 +1,15 @@
 {-# LANGUAGE BangPatterns #-}
 
--- | Branch and bound on every thread and node, with one answer whatever the timing.
+-- | Branch and bound, and a search for any solution, on every thread and node, with one answer whatever the timing.
 --
--- Two searches take turns, in rounds that grow fourfold, and share the best solution so far. The deep one goes
+-- In 'minimise' two searches take turns, in rounds that grow fourfold, and share the best so far. The deep one goes
 -- depth first through the whole tree, and is the quicker on most. The wide one makes passes under a rising ceiling
 -- on cost, so it ends even if the tree, or a node's evaluation, does not. Whichever ends first has proved the answer.
-module Control.Parallel.Search (minimise, minimiseShowing, minimiseSorted) where
+module Control.Parallel.Search (minimise, minimiseShowing, minimiseSorted, parAny, parAnyShowing) where
 
 import Control.Parallel (pseq)
-import Data.Maybe (isNothing)
+import Data.Maybe (isJust, isNothing)
+import Lazuli.Search.Any
 import Lazuli.Search.Board
 import Lazuli.Search.Dive
 import Lazuli.Search.InOrder
@@ -40,6 +41,18 @@ minimiseSorted bound isSolution children root =
     branches (node : later) = [children node, later]
     ofFirst none _ [] = none
     ofFirst _ f (node : _) = f node
+
+-- | True if the test is true of any element, even if it fails or never ends for others. False if it is false of all.
+-- Otherwise, once all have ended, the leftmost failure. The list may be infinite.
+parAny :: (a -> Bool) -> [a] -> Bool
+parAny test items = isJust (findAny test items)
+
+-- | Means 'parAny'. The first argument shows an element that passed to @lazuli status@, and has no effect on the job
+-- even if it fails or never ends.
+parAnyShowing :: (a -> String) -> (a -> Bool) -> [a] -> Bool
+parAnyShowing display test items = case findAny test items of
+  Just found -> shareFind 50000 (display found) `pseq` True
+  Nothing -> False
 
 solve :: Problem node -> Maybe node
 {-# NOINLINE solve #-}

@@ -3,7 +3,7 @@
 -- | What a search asks of the runtime. All of it depends on timing, and none of it may decide the answer.
 module Lazuli.Search.Board
   ( Board, Key (..), Verdict (..), openBoard, isInOrder, closeBoard, shareBest, shareTime, attempt, packWords, unpackWords
-  , keyWords, wordsKey, doubtful, isDoubtful, shareBound, shareText, varyingMark
+  , keyWords, wordsKey, doubtful, isDoubtful, shareBound, shareText, shareFind, isSpread, varyingMark
   ) where
 
 import Data.Char (ord)
@@ -32,6 +32,11 @@ openBoard problem = Board (boardOpen problem)
 -- | Whether this run is to make no attempts: see Note [Searching in order] in the runtime.
 isInOrder :: Board -> Bool
 isInOrder (Board board) = board == 0
+
+-- | Whether another node has been heard to take part. The count keeps the optimiser from asking only once.
+isSpread :: Board -> Int -> Bool
+{-# NOINLINE isSpread #-}
+isSpread (Board board) count = board /= 0 && boardIsShared (board + min 0 count) /= 0
 
 -- | The second argument keeps it after the search.
 closeBoard :: Board -> a -> Int
@@ -73,6 +78,15 @@ shareText (Board board) micros key text
     eights [] = []
     eights bytes = case splitAt 8 bytes of
       (first, rest) -> xorInt minBound (foldl (\word byte -> 256 * word + byte) 0 (take 8 (first ++ repeat 255))) : eights rest
+
+-- | Shows a find, in the place of those that this node has heard of. It outlasts its search.
+shareFind :: Int -> String -> Int
+{-# NOINLINE shareFind #-}
+shareFind micros text = shareBest finds (Just key) `seq` shareText finds micros key text
+  where
+    -- The runtime's Board::kFinds. It depends on an argument so that the optimiser asks each time.
+    finds = Board (min 0 micros)
+    key = Key (maybe 0 (\(Key count _) -> count) (shareBest finds Nothing) - 1) [0]
 
 utf8 :: Int -> [Int]
 utf8 code

@@ -1,0 +1,33 @@
+"""`parAny` on real processes, where elements exhaust memory, and what `status` shows of its find."""
+
+import subprocess
+
+import pytest
+from programs import LAZULI
+
+HEADER = """
+import Control.Parallel.Search
+import qualified Data.Set as Set
+import System.Environment
+hoards, works :: Int -> Bool
+hoards k = Set.size (Set.fromList [k ..]) < 0
+works k = foldl (\\h i -> (31 * h + i) `rem` 1000003) k [1 .. 20000000] >= 0
+"""
+BESIDE_HOARDERS = HEADER + "main = print (parAny (\\k -> if k == 3 then works k else hoards k) [1 .. 4])\n"
+
+
+def test_elements_that_exhaust_memory_do_not_hide_a_true_one_under_eval(program):
+    done = subprocess.run([LAZULI, "eval", "--memory=32M", program(BESIDE_HOARDERS)], capture_output=True, timeout=120)
+    assert done.stdout == b"True\n", done.stderr
+
+
+@pytest.mark.parametrize("nodes, threads", [(1, 1), (2, 2)])
+def test_elements_that_exhaust_memory_do_not_hide_a_true_one(make_cluster, program, nodes, threads):
+    cluster = make_cluster(nodes, f"--threads={threads}", "--node-memory=64M", "--node-disk=0")
+    assert cluster.ok("run", program(BESIDE_HOARDERS)) == "True\n"
+
+
+def test_an_element_that_exhausts_memory_has_not_ended(program):
+    source = program(HEADER + 'main = print (parAny id [error "the first", hoards 1, False])\n')
+    done = subprocess.run([LAZULI, "eval", "--memory=32M", source], capture_output=True, text=True, timeout=120)
+    assert done.returncode == 1 and "out of memory" in done.stderr
