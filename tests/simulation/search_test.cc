@@ -75,6 +75,35 @@ TEST(Search, MeetsTheDefinitionForSortedChildrenUnderFaults) {
   }
 }
 
+// As above, with elements and tails that fail, never end or need the answer.
+TEST(Search, ParAnyMeetsItsDefinitionUnderFaults) {
+  for (uint64_t seed = 0; seed < seeds() / 2; ++seed) {
+    const Program program = Program::compile(LAZULI_SOURCE_DIR "/tests/programs/library/search_any.hs",
+                                             {std::to_string(100 + 3 * seed), "3"});
+    const Answer expected = program.evaluate();
+    ASSERT_EQ(expected.error, "") << "seed " << seed;
+    ASSERT_THAT(expected.output, testing::Not(testing::HasSubstr("WRONG"))) << "seed " << seed;
+    ASSERT_EQ(answer_under_faults(program, seed).output, expected.output) << "seed " << seed;
+  }
+}
+
+TEST(Search, ParAnySpreadsItsElements) {
+  for (const char* count : {"24", "2000"}) {
+    const Program program = Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/Anywhere.hs", {count, "0"});
+    const Duration alone = Trial(program, 1, 1ms).finish();
+    Trial trial(program, kNodes, 1ms);
+    aim_above(std::string("gain on 6 nodes for elements: ") + count, gain(alone, trial.finish()), 4);
+    EXPECT_EQ(trial.answer().output, "False\n");
+  }
+}
+
+TEST(Search, ParAnyGivesTheLeftmostFailureUnderFaults) {
+  const Program program = Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/Anywhere.hs", {"40", "7"});
+  for (uint64_t seed = 0; seed < 4; ++seed)
+    EXPECT_THAT(answer_under_faults(program, seed).error, testing::HasSubstr("element 7."))
+        << "seed " << seed;
+}
+
 TEST(Search, FindsTheSameTourUnderFaults) {
   const Program program = workload("tsp", {"11", "1"});
   const Answer expected = program.evaluate();
