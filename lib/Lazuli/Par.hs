@@ -101,8 +101,11 @@ data Child = forall a. Child (Maybe a)
 -- | The tasks that are ready, latest first, and how many wait for an IVar.
 --
 -- A round takes each of its tasks as far as its next effect. They are all sparks by then, so they run side by side.
--- A task that has forked may have more to fork, so the rounds of such tasks come before that of their children.
-data Agenda = Agenda {parents :: [Trace ()], others :: [Trace ()], waiting :: !Int}
+-- A task that has forked, or made an IVar, may have more to start. So such tasks get rounds before the others.
+data Agenda = Agenda {urgent :: [Task], others :: [Task], waiting :: !Int}
+
+-- | With whether it has forked since it last waited.
+data Task = Task !Bool (Trace ())
 
 runPar :: Par a -> a
 {-# NOINLINE runPar #-}
@@ -114,7 +117,7 @@ schedule root = do
   let !owner = Owner cell
   answer <- newSTRef (Empty [])
   -- The root's result is not evaluated, so this is no put_.
-  rounds owner (Agenda [] [before root (\x -> Put (Variable owner answer) x (Done ()))] 0)
+  rounds owner (Agenda [] [Task False (before root (\x -> Put (Variable owner answer) x (Done ())))] 0)
   contents <- readSTRef answer
   case contents of
     Full x -> pure x
@@ -124,35 +127,37 @@ rounds :: Owner -> Agenda -> ST RealWorld ()
 rounds owner agenda = case agenda of
   Agenda [] [] 0 -> pure ()
   Agenda [] [] _ -> unanswered
-  Agenda [] tasks _ -> turns False (reverse tasks) agenda {others = []}
-  Agenda tasks _ _ -> turns True (reverse tasks) agenda {parents = []}
+  Agenda [] tasks _ -> turns (reverse tasks) agenda {others = []}
+  Agenda tasks _ _ -> turns (reverse tasks) agenda {urgent = []}
   where
-    turns _ [] !left = rounds owner left
-    turns isParent (task : later) !left = case task of
-      Done () -> turns isParent later left
-      New contents rest -> newSTRef contents >>= \ref -> turns isParent (rest (Variable owner ref) : later) left
-      Fork child rest -> child `par` goOn True rest left {others = child : others left}
+    turns [] !left = rounds owner left
+    turns (Task isParent trace : later) !left = case trace of
+      Done () -> turns later left
+      New contents rest -> newSTRef contents >>= \ref -> goOn True (Task isParent (rest (Variable owner ref))) left
+      Fork child rest -> child `par` goOn True (Task True rest) left {others = Task False child : others left}
       Spawn child rest -> do
         ref@(STRef number _) <- newSTRef (Empty [])
         let v = Variable owner ref
             finish x = before (put_ v x) Done
-        turns isParent (Fork (maybe (before child finish) finish (alone owner [number] child)) (rest v) : later) left
-      Get (Future other _ (Just x)) rest | other == owner -> goOn isParent (rest x) left
+            whole = maybe (before child finish) finish (alone owner [number] child)
+        turns (Task isParent (Fork whole (rest v)) : later) left
+      Get (Future other _ (Just x)) rest | other == owner -> resume (rest x) left
       Get (Variable other ref) rest | other == owner -> readSTRef ref >>= \contents -> case contents of
-        Full x -> goOn isParent (rest x) left
-        Empty tasks -> writeSTRef ref (Empty (rest : tasks)) >> turns isParent later left {waiting = waiting left + 1}
+        Full x -> resume (rest x) left
+        Empty tasks -> writeSTRef ref (Empty (rest : tasks)) >> turns later left {waiting = waiting left + 1}
       Put (Variable other ref) x rest | other == owner -> readSTRef ref >>= \contents -> case contents of
         Full _ -> secondPut
-        Empty tasks -> writeSTRef ref (Full x) >> (goOn isParent rest $! foldr (wake x) left tasks)
+        Empty tasks -> writeSTRef ref (Full x) >> (resume rest $! foldr (wake x) left tasks)
       Put (Future other _ _) _ _ | other == owner -> secondPut
       _ -> fail "runPar: an IVar is used outside the runPar that made it"
       where
-        -- What would be evaluated next is not worth a spark.
-        goOn hasForked rest (Agenda first second count)
-          | null later && null first && (hasForked || null second) = turns hasForked [rest] (Agenda first second count)
-          | hasForked = rest `par` turns isParent later (Agenda (rest : first) second count)
-          | otherwise = rest `par` turns isParent later (Agenda first (rest : second) count)
-    wake x rest (Agenda first second count) = let task = rest x in task `par` Agenda first (task : second) (count - 1)
+        resume rest = goOn isParent (Task isParent rest)
+        goOn isUrgent task@(Task _ rest) next@(Agenda first second count)
+          | null later && null first && (isUrgent || null second) = turns [task] next -- It is not worth a spark.
+          | isUrgent = rest `par` turns later (Agenda (task : first) second count)
+          | otherwise = rest `par` turns later (Agenda first (task : second) count)
+    wake x rest (Agenda first second count) =
+      let trace = rest x in trace `par` Agenda first (Task False trace : second) (count - 1)
 
 unanswered, secondPut :: ST s a
 unanswered = fail "runPar: a get waits for an IVar that nothing puts"

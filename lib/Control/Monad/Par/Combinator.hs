@@ -3,14 +3,32 @@ module Control.Monad.Par.Combinator
   ( parMap, parMapM, parMapReduceRangeThresh, parMapReduceRange, InclusiveRange (..), parFor
   ) where
 
+import Control.DeepSeq (deepseq)
 import Control.Monad (foldM)
 import Control.Monad.Par.Class
+import Data.Foldable (toList)
+import Data.Traversable (mapAccumL)
 import GHC.Conc (numCapabilities)
 
 data InclusiveRange = InclusiveRange Int Int
 
+data Rope a = Tip a | Join (Rope a) (Rope a)
+
+-- | By halves, so that a node takes many small items in one spark.
 parMap :: (Traversable t, NFData b, ParFuture iv p) => (a -> b) -> t a -> p (t b)
-parMap f = parMapM (\x -> return (f x))
+parMap f xs
+  | null xs = return (fmap f xs)
+  | otherwise = halves (length xs) (toList xs) >>= \rope -> return (snd (mapAccumL replace (flatten rope []) xs))
+  where
+    halves 1 items = let y = f (head items) in y `deepseq` return (Tip y)
+    halves n items = do
+      let half = quot n 2
+      upper <- spawn_ (halves (n - half) (drop half items))
+      lower <- halves half items
+      Join lower <$> get upper
+    flatten (Tip y) rest = y : rest
+    flatten (Join lower upper) rest = flatten lower (flatten upper rest)
+    replace ys _ = case ys of y : rest -> (rest, y)
 
 parMapM :: (Traversable t, NFData b, ParFuture iv p) => (a -> p b) -> t a -> p (t b)
 parMapM f xs = traverse (\x -> spawn (f x)) xs >>= traverse get
