@@ -20,7 +20,9 @@ Two packages that conflict can both be pushed. No job can have both.
 But `newtype N a = N (F a)` shows none, and `coerce` reaches through it. So everything that crosses such a scope's border is converted. That is free wherever the function is specialised.
 For the same reason an inferred context has no equality: the body was checked before anyone knew of it.
 
-**A hole that we found by reading.** The type of a pattern was unified with its subject's after the pattern's scope had opened. What that left open was then proved with the
-pattern's own equalities, so `T :: F a ~ T a => T a` could vouch for its own subject. `verdicts/families.txt` has that program, among others with GHC's verdicts.
+**Two holes that we found by reading.** The type of a pattern was unified with its subject's after the pattern's scope had opened. What that left open was then proved with the
+pattern's own equalities, so `T :: F a ~ T a => T a` could vouch for its own subject.
+And `class F a ~ Int => C a` with `instance C a => C a` proved its own superclass. Without families that had been harmless only because the dependency of `~` happened to unify the two sides at each use.
+Now each use of an instance proves the equalities of its class again. `verdicts/families.txt` has these programs, among others with GHC's verdicts.
 
-**Left out.** Data families need a type of their own for each instance, which deriving and the roles would have to know. No package in our sample needed one.
+**Data families** came second, in about 80 lines. Each instance is a type of its own that no program can name, and its head goes through the same test of overlap as an equation.

@@ -33,4 +33,14 @@ The loop cannot see which step is long, and its order must be fixed. On paper, t
 
 So the loop works in rounds, and those of tasks that have just forked come first.
 
+We still guessed wrong twice. Seconds for `tests/simulation/effects` on four nodes of one thread, in single runs on a busy machine. One thread takes 2.5 s for each.
+
+| Program | At first | Now | What changed |
+| --- | --- | --- | --- |
+| `pipeline 32 2000000`, of eight stages | 2.97 | 1.16 | We took what follows `new` to be short, and ran it in the loop. But a stream's stage does `new` and then its work |
+| `map 200000 2500` | 3.09 | 0.93 | `parMap` spawned each item of 12 µs. It now spawns halves |
+| `futures 256 2000000` | 0.69 | | |
+| `forks 256 2000000` | 1.28 | 1.34 | Its leaves are reached in different rounds, and a round waits for its slowest step |
+| `forks 200000 2500` | 2.97 | | Each step of 12 µs passes through the loop, so nothing is gained |
+
 An `IVar` has no `s` to keep it in its `runPar`. It holds the key of a cell that this evaluation made, which no other evaluation on any node can have, and the loop compares keys before it opens one.

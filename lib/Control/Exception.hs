@@ -1,7 +1,10 @@
 {-# LANGUAGE BangPatterns #-}
 
--- | The parts that need no catching.
-module Control.Exception (evaluate, assert, Exception (displayException), ErrorCall (..), throw, throwIO) where
+-- | The parts that need no catching. A program that uses `catch`, `try` or `fromException` is refused.
+module Control.Exception
+  ( evaluate, assert, Exception (toException, fromException, displayException), SomeException (..), ErrorCall (..)
+  , throw, throwIO, catch, try
+  ) where
 
 import Lazuli.Base (Located)
 import Lazuli.IO (Outcome (..), action, stop)
@@ -17,12 +20,33 @@ assert holds x = if holds then x else error "Assertion failed"
 
 -- | The last method is hidden from programs.
 class Show e => Exception e where
+  toException :: e -> SomeException
+  toException = SomeException
+
+  fromException :: SomeException -> Maybe e
+
   displayException :: e -> String
   displayException = show
 
   -- | 'throwIO'.
   raise :: Located => e -> IO a
   raise problem = stop (throw problem)
+
+data SomeException = forall e. Exception e => SomeException e
+
+instance Show SomeException where
+  showsPrec precedence (SomeException problem) = showsPrec precedence problem
+
+instance Exception SomeException where
+  toException = id
+  displayException (SomeException problem) = displayException problem
+  raise (SomeException problem) = raise problem
+
+foreign import prim "LeftOut catching exceptions (`catch`); use `Either` or `ExceptT`"
+  catch :: Exception e => IO a -> (e -> IO a) -> IO a
+
+foreign import prim "LeftOut catching exceptions (`try`); use `Either` or `ExceptT`"
+  try :: Exception e => IO a -> IO (Either e a)
 
 newtype ErrorCall = ErrorCall String
   deriving (Eq, Ord)

@@ -9,6 +9,7 @@ import qualified Data.Foldable as Foldable
 import Data.Hashable
 import Lazuli.HashTrie
 import Lazuli.Prim (Box (..))
+import qualified Lazuli.IsList as Exts
 import Lazuli.Read (Read (..), readApplied, readListPrecDefault)
 import Prelude hiding (filter, foldr, map, null)
 
@@ -90,3 +91,8 @@ foldr f end (HashSet m) = foldRight (\_ x _ rest -> f x rest) end m
 foldl' :: (a -> b -> a) -> a -> HashSet b -> a
 {-# INLINE foldl' #-}
 foldl' f start (HashSet m) = foldStrictly (\acc _ x _ -> f acc x) start m
+
+instance (Eq a, Hashable a) => Exts.IsList (HashSet a) where
+  type Item (HashSet a) = a
+  fromList = fromList
+  toList = toList

@@ -12,7 +12,7 @@ module Data.Map
   , updateLookupWithKey, alter, alterF
     -- * Querying
   , lookup, (!?), (!), findWithDefault, member, notMember, lookupLT, lookupLE, lookupGT, lookupGE, null, size
-  , isSubmapOf, isProperSubmapOf, isSubmapOfBy, isProperSubmapOfBy, disjoint
+  , isSubmapOf, isProperSubmapOf, isSubmapOfBy, isProperSubmapOfBy, disjoint, valid
     -- * Combining
   , union, unionWith, unionWithKey, unions, unionsWith, difference, (\\), differenceWith, differenceWithKey
   , intersection, intersectionWith, intersectionWithKey, mergeWithKey, compose
@@ -441,3 +441,9 @@ minViewWithKey, maxViewWithKey :: Map k a -> Maybe ((k, a), Map k a)
 {-# INLINE maxViewWithKey #-}
 minViewWithKey m = least m Nothing (\key x -> Just ((key, x), deleteMin m))
 maxViewWithKey m = greatest m Nothing (\key x -> Just ((key, x), deleteMax m))
+
+-- | Only the order can be wrong, since no function upsets the balance.
+valid :: Ord k => Map k a -> Bool
+valid m = case keys m of
+  [] -> True
+  ks@(_ : later) -> and (zipWith (<) ks later)

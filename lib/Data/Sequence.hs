@@ -40,6 +40,7 @@ import Lazuli.Fingers
 import Lazuli.FingerSorts
 import Lazuli.Monad (Semigroup (..), liftA2)
 import Lazuli.Prim (Box (..))
+import qualified Lazuli.IsList as Exts
 import Lazuli.Read (Read (..), readApplied, readListPrecDefault)
 import Prelude hiding
   ( drop, filter, length, lookup, null, replicate, reverse, scanl, scanl1, scanr, scanr1, splitAt, take, unzip, zip
@@ -387,3 +388,8 @@ unzip pairs = (fst <$> pairs, snd <$> pairs)
 
 unzipWith :: (a -> (b, c)) -> Seq a -> (Seq b, Seq c)
 unzipWith f = unzip . fmap f
+
+instance Exts.IsList (Seq a) where
+  type Item (Seq a) = a
+  fromList = fromList
+  toList = foldr (:) []

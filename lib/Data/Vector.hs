@@ -41,6 +41,7 @@ import qualified Data.Vector.Generic as G
 import Lazuli.Base (Located)
 import Lazuli.Primitive
 import Lazuli.ST (ST)
+import qualified Lazuli.IsList as Exts
 import Lazuli.Vector.Boxed
 import Prelude (Bool, Either, Enum, Eq, Int, Maybe, Monad, Monoid, Num, Ord, Ordering, Traversable, id)
 
@@ -479,3 +480,8 @@ catMaybes v = G.mapMaybe id v
 constructN, constructrN :: Int -> (Vector a -> a) -> Vector a
 constructN n f = let whole = generate n (\at -> f (take at whole)) in whole
 constructrN n f = let whole = generate n (\at -> f (tail (drop at whole))) in whole
+
+instance Exts.IsList (Vector a) where
+  type Item (Vector a) = a
+  fromList = fromList
+  toList = toList

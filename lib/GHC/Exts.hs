@@ -17,18 +17,7 @@ import qualified Data.Map as Map
 import Data.Ord (Down (..), comparing)
 import qualified Data.Set as Set
 import Data.String (IsString (..))
-
-class IsList l where
-  type Item l
-  fromList :: [Item l] -> l
-  fromListN :: Int -> [Item l] -> l
-  toList :: l -> [Item l]
-  fromListN _ = fromList
-
-instance IsList [a] where
-  type Item [a] = a
-  fromList = id
-  toList = id
+import Lazuli.IsList
 
 instance IsList (NonEmpty.NonEmpty a) where
   type Item (NonEmpty.NonEmpty a) = a

@@ -8,7 +8,7 @@ module Lazuli.Builtin
   , build, augment, foldr, oneShot, map, zip, error, otherwise, not, (&&), (.), seq
   , showParen, showString, readDerived, readConstructor, readField, readListPrecDefault, applyAll, applyEach
   , Maybe (..), Functor (fmap), Monoid (mempty, mappend), Applicative (pure, (<*>), liftA2), Located
-  , Coercible, coerce, fromString
+  , Coercible, coerce, fromString, IsList (..)
   , unpackString, equalStrings, patternFail, runMain, constructorIndex, readInteger
   ) where
 
@@ -16,6 +16,7 @@ import Lazuli.Base
 import Lazuli.Enum
 import Lazuli.Floating ()
 import Lazuli.IO
+import Lazuli.IsList
 import Lazuli.Ix
 import Lazuli.List
 import Lazuli.Monad

@@ -21,6 +21,7 @@ constexpr auto kHomes = std::to_array<std::pair<std::string_view, const char*>>(
     {"containers",
      "Data.Containers Data.Graph Data.IntMap Data.IntSet Data.Map Data.Sequence Data.Set Data.Tree"},
     {"deepseq", "Control.DeepSeq"},
+    {"exceptions", "Control.Monad.Catch"},
     {"hashable", "Data.Hashable"},
     {"MemoTrie", "Data.MemoTrie"},
     {"parallel", "Control.Parallel Control.Seq"},

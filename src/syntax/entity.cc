@@ -24,7 +24,8 @@ bool Entity::is_hidden_field() const { return kind == Kind::Field && binding->cl
 
 bool Entity::is_left_out() const {
   if (primitive) return primitive.text().starts_with(kLeftOutPrimitive);
-  return kind == Kind::Method && parent->name.text() == "Data" && module->file->is_library();
+  return kind == Kind::Method && module->file->is_library() &&
+         (parent->name.text() == "Data" || name.text() == "fromException");
 }
 
 std::string qualified_name(const Entity& entity) {

@@ -48,6 +48,7 @@ struct Entity {
   Entity* matcher = nullptr;
   Entity* builder = nullptr;  // Of a matcher.
   // Of a type: the pattern synonyms that an export list has bundled with it. Of a class: its families.
+  // Of a data family: the constructors and fields of its instances.
   std::vector<Entity*> bundled;
 
   [[nodiscard]] Namespace space() const { return kind >= Kind::Data ? Namespace::Type : Namespace::Value; }

@@ -125,6 +125,11 @@ Expr* Expander::overloaded_string(const Expr& string) {
   return call("fromString", {text(Kind::String, string.name.name.text())});
 }
 
+Expr* Expander::overloaded_list(const std::vector<Expr*>& items) {
+  return call("fromListN", {text(Kind::Integer, std::to_string(items.size())),
+                            items.empty() ? call("[]", {}) : node(Kind::List, items)});
+}
+
 Expr* Expander::do_block(const std::vector<Statement>& statements) {
   Expr* rest = statements.back().value;
   for (size_t i = statements.size() - 1; i-- > 0;) {
@@ -307,6 +312,10 @@ Pattern* Expander::list_pattern(const std::vector<Pattern*>& elements) {
   Pattern* rest = call("[]", {});
   for (size_t i = elements.size(); i-- > 0;) rest = call(":", {elements[i], rest});
   return rest;
+}
+
+Pattern* Expander::overloaded_list_pattern(const std::vector<Pattern*>& elements) {
+  return node(Kind::View, {call("toList", {}), list_pattern(elements)});
 }
 
 Pattern* Expander::equality_pattern(const Expr& constant) {

@@ -46,6 +46,7 @@ class Expander {
   Expr* right_section(Expr* op, Expr* operand);
   Expr* tuple_section(const std::vector<Expr*>& components);
   Expr* overloaded_string(const Expr& string);
+  Expr* overloaded_list(const std::vector<Expr*>& items);
   Expr* do_block(const std::vector<Statement>& statements);
   Expr* comprehension(Expr* element, const std::vector<Statement>& qualifiers);
   Statement zipped(const Branch& left, const Branch& right);
@@ -67,6 +68,7 @@ class Expander {
   // For a pattern whose type, which may be polymorphic, is not its subject's: `(\x -> Just x) -> Just p`.
   Pattern* through_carrier(Pattern* resolved);
   Pattern* list_pattern(const std::vector<Pattern*>& elements);
+  Pattern* overloaded_list_pattern(const std::vector<Pattern*>& elements);
   Pattern* equality_pattern(const Expr& constant);
 
  private:

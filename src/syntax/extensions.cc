@@ -45,7 +45,8 @@ constexpr auto kNames = std::to_array<std::string_view>({"BangPatterns",
                                                          "MagicHash",
                                                          "UnboxedTuples",
                                                          "TypeFamilies",
-                                                         "ImplicitParams"});
+                                                         "ImplicitParams",
+                                                         "OverloadedLists"});
 
 constexpr auto kImplied = std::to_array<std::pair<std::string_view, Extension>>({
     {"ScopedTypeVariables", Extension::ExplicitForAll},

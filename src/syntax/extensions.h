@@ -47,6 +47,7 @@ enum class Extension : uint8_t {
   UnboxedTuples,
   TypeFamilies,
   ImplicitParams,
+  OverloadedLists,
 };
 
 class Extensions {

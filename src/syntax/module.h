@@ -110,6 +110,10 @@ struct TypeDecl {
   std::vector<TypeDecl*> families;  // Of a class. They are among the module's types too, before it.
   std::vector<Equation> equations;  // Of a closed family. For a class, the defaults of its families.
   bool is_closed = false;
+  // See Note [Data families].
+  bool is_data_family = false;
+  std::vector<const TypeDecl*> data_instances;
+  const TypeExpr* instance_head = nullptr;  // Of one of those.
   Entity* entity = nullptr;
 
   [[nodiscard]] const std::vector<Name>& parameters_in(const ConstructorDecl& constructor) const {

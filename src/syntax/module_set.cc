@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "syntax/data_families.h"
 #include "syntax/define.h"
 #include "syntax/fixity.h"
 #include "syntax/gadts.h"
@@ -150,6 +151,7 @@ void ModuleSet::load(Module& module) {
       std::ranges::count(module.imports, prelude, &Import::module_name) == 0) {
     module.imports.push_back({.position = module.position, .module_name = prelude, .alias = prelude});
   }
+  if (module.extensions.has(Extension::OverloadedLists)) load_library("GHC.Exts");  // For its instances.
   std::erase(promised_, &module);
   loading_.push_back(&module);
   for (Import& import : module.imports) {
@@ -170,8 +172,9 @@ void ModuleSet::load(Module& module) {
 
   module.scope.set_outer(&modules_[0]->scope);
   add_imports(module);
-  add_exports(module);
   associate_types(module, arena_);
+  join_data_families(module);
+  add_exports(module);
   lower_gadts(module, arena_);
   modules_.push_back(&module);
 }

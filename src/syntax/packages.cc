@@ -22,6 +22,7 @@ constexpr auto kPackages =
                                                                   {"bytestring", "0.10.12.1"},
                                                                   {"containers", "0.6.4.1"},
                                                                   {"deepseq", "1.4.5.0"},
+                                                                  {"exceptions", "0.10.4"},
                                                                   {"ghc-prim", "0.7.0"},
                                                                   {"hashable", "1.3.5.0"},
                                                                   {"monad-par", "0.3.5"},

@@ -6,6 +6,16 @@
 
 namespace lazuli::syntax {
 
+namespace {
+
+void add_variables(const TypeExpr& type, std::vector<Name>& out) {
+  if (type.kind == TypeExpr::Kind::Var && std::ranges::count(out, type.name.name) == 0)
+    out.push_back(type.name.name);
+  for (const TypeExpr* part : type.items) add_variables(*part, out);
+}
+
+}  // namespace
+
 TypeDecl* Parser::family_declaration(const TypeExpr* head) {
   in_.extensions().require(Extension::TypeFamilies, head->position);
   TypeDecl* decl = type_head(Entity::Kind::Family, head);
@@ -35,12 +45,32 @@ Equation Parser::equation() {
   return {left, type()};
 }
 
-void Parser::refuse_data_family() {
-  if (in_.peek().is("data") || in_.peek().is("newtype")) unsupported(in_.position(), "data families");
+TypeDecl* Parser::data_family() {
+  in_.extensions().require(Extension::TypeFamilies, in_.position());
+  TypeDecl* decl = type_head(Entity::Kind::Data, operator_type());
+  decl->is_data_family = true;
+  return decl;
+}
+
+TypeDecl* Parser::data_instance(Entity::Kind kind) {
+  const Position position = in_.position();
+  in_.extensions().require(Extension::TypeFamilies, position);
+  const TypeExpr* head = operator_type();
+  if (in_.peek().is("::") || in_.peek().is("where"))
+    unsupported(in_.position(), "a data instance that is a GADT");
+  const Name name = arena_.intern(fmt::format("{} (instance {})", head->head().name.name, ++data_instances_));
+  TypeDecl* decl =
+      arena_.add(TypeDecl{.kind = kind, .position = position, .name = name, .instance_head = head});
+  add_variables(*head, decl->parameters);
+  decl->written_kinds.resize(decl->parameters.size());
+  return data_body(decl);
 }
 
 void Parser::class_item(TypeDecl& type_class) {
-  refuse_data_family();
+  if (in_.accept("data")) {
+    in_.accept_word("family");
+    return type_class.families.push_back(data_family());
+  }
   if (in_.accept("default")) {
     Declarations one;
     const Position position = in_.position();
@@ -60,8 +90,11 @@ void Parser::class_item(TypeDecl& type_class) {
   if (in_.peek().is("|")) unsupported(in_.position(), "injective type families");
 }
 
-void Parser::instance_item(InstanceDecl& instance) {
-  refuse_data_family();
+void Parser::instance_item(InstanceDecl& instance, Module& module) {
+  if (const bool is_data = in_.accept("data"); is_data || in_.accept("newtype")) {
+    in_.accept("instance");
+    return module.types.push_back(data_instance(is_data ? Entity::Kind::Data : Entity::Kind::Newtype));
+  }
   if (!in_.accept("type")) return declaration(instance.methods);
   in_.accept("instance");
   instance.equations.push_back(equation());

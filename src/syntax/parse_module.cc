@@ -120,7 +120,7 @@ void Parser::top_declaration(Module& module) {
   } else if (in_.accept("class")) {
     class_declaration(module);
   } else if (in_.peek().is("instance")) {
-    module.instances.push_back(instance_declaration());
+    module.instances.push_back(instance_declaration(module));
   } else if (in_.accept("deriving")) {
     module.instances.push_back(standalone_deriving());
   } else if (in_.peek().is("default")) {
@@ -142,7 +142,6 @@ void Parser::top_declaration(Module& module) {
 
 TypeDecl* Parser::type_head(Entity::Kind kind, const TypeExpr* head) {
   const TypeExpr* name = &head->head();
-  if (name->name.name.text() == "family") unsupported(head->position, "data families");
   if (name->kind != TypeExpr::Kind::Con || name->is_promoted || name->name.name.text() == "->" ||
       name->name.name.text().find_first_of("([") == 0) {
     fail(head->position, "the name of a type or class must start with a capital letter");
@@ -169,10 +168,14 @@ TypeDecl* Parser::type_head(Entity::Kind kind, const TypeExpr* head) {
 }
 
 TypeDecl* Parser::data_declaration(Entity::Kind kind) {
-  if (in_.peek().is("instance")) unsupported(in_.position(), "data families");
+  if (in_.accept("instance")) return data_instance(kind);
+  if (kind == Entity::Kind::Data && in_.accept_word("family")) return data_family();
   const TypeExpr* head = operator_type();
   if (in_.peek().is("=>")) unsupported(head->position, "contexts on data types");
-  TypeDecl* decl = type_head(kind, head);
+  return data_body(type_head(kind, head));
+}
+
+TypeDecl* Parser::data_body(TypeDecl* decl) {
   constructors(*decl);
   for (const ConstructorDecl& added : decl->constructors) {
     if (added.fields.size() > kMaxConstructorFields) {
@@ -182,7 +185,7 @@ TypeDecl* Parser::data_declaration(Entity::Kind kind) {
     }
   }
   while (in_.accept("deriving")) deriving_clause(decl->derived);
-  if (kind == Entity::Kind::Newtype) {
+  if (decl->kind == Entity::Kind::Newtype) {
     if (decl->constructors.size() != 1 || decl->constructors[0].fields.size() != 1) {
       fail(decl->position, "a newtype must have one constructor, with one field");
     }
@@ -369,9 +372,9 @@ InstanceDecl* Parser::instance_head() {
   return arena_.add(InstanceDecl{.head = qualified_type(), .is_incoherent = is_incoherent});
 }
 
-InstanceDecl* Parser::instance_declaration() {
+InstanceDecl* Parser::instance_declaration(Module& module) {
   InstanceDecl* decl = instance_head();
-  if (in_.accept("where")) block(TokenStream::Block::Items, [&] { instance_item(*decl); });
+  if (in_.accept("where")) block(TokenStream::Block::Items, [&] { instance_item(*decl, module); });
   return decl;
 }
 

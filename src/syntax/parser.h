@@ -59,12 +59,13 @@ class Parser {
   void top_declaration(Module& module);
   TypeDecl* type_head(Entity::Kind kind, const TypeExpr* head);
   TypeDecl* data_declaration(Entity::Kind kind);
+  TypeDecl* data_body(TypeDecl* decl);
   void type_declaration(Module& module);
   RoleAnnotation role_annotation();
   InstanceDecl* instance_head();
   void class_declaration(Module& module);
   Dependency dependency(const TypeDecl& type_class);
-  InstanceDecl* instance_declaration();
+  InstanceDecl* instance_declaration(Module& module);
   InstanceDecl* standalone_deriving();
   void default_declaration(Module& module);
   PrimitiveDecl primitive_declaration();
@@ -84,8 +85,9 @@ class Parser {
   TypeDecl* top_family_declaration();
   Equation equation();
   void class_item(TypeDecl& type_class);
-  void instance_item(InstanceDecl& instance);
-  void refuse_data_family();
+  void instance_item(InstanceDecl& instance, Module& module);
+  TypeDecl* data_family();
+  TypeDecl* data_instance(Entity::Kind kind);
 
   // Pattern synonyms.
   [[nodiscard]] bool at_pattern_keyword() const;
@@ -158,6 +160,7 @@ class Parser {
   TokenStream in_;
   std::vector<TypeExpr*> type_chains_;
   size_t depth_ = 0;
+  size_t data_instances_ = 0;
   bool in_type_argument_ = false;  // Where `_` is a type.
 };
 

@@ -201,8 +201,13 @@ class Resolver {
         return expander.right_section(expr.items[0], section_operand(expr.items[0], expr.items[1], false));
       case Kind::TupleSection:
         return expander.tuple_section(expr.items);
-      case Kind::Range:
-        return expander.call(expr.name.name.text(), expr.items);
+      case Kind::Range: {
+        Expr* range = expander.call(expr.name.name.text(), expr.items);
+        return is_overloaded_list(expr) ? expander.call("fromList", {range}) : range;
+      }
+      case Kind::Con:
+      case Kind::List:
+        return is_overloaded_list(expr) ? expander.overloaded_list(expr.items) : nullptr;
       case Kind::Do:
         return expander.do_block(expr.statements);
       case Kind::Comprehension:
@@ -263,6 +268,12 @@ class Resolver {
   [[nodiscard]] bool is_overloaded(const Expr& string) const {
     return string.entity == nullptr && string.position.file == module_.file &&
            module_.extensions.has(Extension::OverloadedStrings);
+  }
+
+  [[nodiscard]] bool is_overloaded_list(const Expr& list) const {
+    return module_.extensions.has(Extension::OverloadedLists) && list.position.file == module_.file &&
+           !list.is_expansion &&
+           (list.kind != Kind::Con || (list.name.name.text() == "[]" && list.items.empty()));
   }
 
   // `..` stands for a pun of each other field in scope: in a construction, of each that a local variable
@@ -374,6 +385,8 @@ class Resolver {
 
   Pattern* expand_pattern(Pattern& node) {
     Expander expander(modules_, node.position);
+    if ((node.kind == Kind::Con || node.kind == Kind::List) && is_overloaded_list(node))
+      return expander.overloaded_list_pattern(node.items);
     switch (node.kind) {
       case Kind::Infix:
         return operator_tree(node.items);

@@ -25,7 +25,7 @@ constexpr auto kFeatures = std::to_array<Feature>({
     {"lazy ST", " Control.Monad.ST.Lazy Data.STRef.Lazy Control.Monad.ST.Unsafe ",
      " unsafeInterleaveST fixST ", "use `Control.Monad.ST`, or the lazy `State`"},
     {"catching exceptions", " System.IO.Error ",
-     " catch catches handle try bracket finally onException SomeException ", "use `Either` or `ExceptT`"},
+     " catch catches handle try bracket finally onException fromException ", "use `Either` or `ExceptT`"},
     {"threads", " Control.Concurrent Control.Monad.STM ", " forkIO MVar newMVar ",
      "use `Control.Parallel.Strategies`"},
     {"clocks", " Data.Time System.CPUTime System.Timeout GHC.Clock ", " getCPUTime getCurrentTime ",
@@ -59,7 +59,7 @@ constexpr auto kFeatures = std::to_array<Feature>({
      "promote a type such as `data Nat = Z | S Nat`"},
     {"Template Haskell", " Language.Haskell.TH ", "", "generate the source beforehand"},
     {"generic programming", " Data.Dynamic Data.Generics Type.Reflection ",
-     " Generic1 typeOf typeRep gmapT gmapQ gmapM ", "write the instances"},
+     " Rep typeOf typeRep gmapT gmapQ gmapM ", "write the instances"},
 });
 
 bool lists(std::string_view list, std::string_view word) {
@@ -91,6 +91,7 @@ void refuse_if_unsupported_name(std::string_view name, Position position) {
 
 void refuse_left_out(const Entity& entity, Position position) {
   if (entity.primitive) unsupported(position, entity.primitive.text().substr(kLeftOutPrimitive.size()));
+  refuse_if_unsupported_name(entity.name.text(), position);
   unsupported(position, fmt::format("generic programming (`{}`); write the instances", entity.name));
 }
 

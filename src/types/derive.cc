@@ -307,7 +307,7 @@ class Mapper {
     std::string nulls;
     std::string replacements;
     for (const Entity* constructor : instance_.type->members) {
-      std::vector<Type*> arguments = instance_.type_arguments();
+      std::vector<Type*> arguments = instance_.type_arguments;
       arguments.push_back(parameter_);
       for (const Name name : constructor->constructor->hidden.variables)
         arguments.push_back(store_.rigid(name, 0));
@@ -490,6 +490,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {"Foldable", Use::Stock, Shape::Container},
     {"Traversable", Use::AlsoForNewtypes, Shape::Container},
     {"Generic", Use::AlsoForNewtypes, Shape::Any},
+    {"Generic1", Use::AlsoForNewtypes, Shape::Any},
     {"Data", Use::AlsoForNewtypes, Shape::Any},
     {"NFData", Use::GenericDefault, Shape::Any, derive_rnf},
     {"Hashable", Use::GenericDefault, Shape::Any, derive_hash},

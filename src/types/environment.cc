@@ -413,7 +413,24 @@ Families::Equation Environment::convert(const syntax::Equation& equation, const 
   return {position, right.variables.size(), Converter::monotype(left, position), right.type};
 }
 
+Spine Environment::declared_form(Type* type) {
+  Spine spine = spine_of(type);
+  const Entity* head = spine.head->constructor;
+  if (head == nullptr || head->declaration == nullptr) return spine;
+  for (const syntax::TypeDecl* instance : head->declaration->data_instances) {
+    std::vector<Type*> arguments(instance->parameters.size());
+    if (store_.match(generic_type(*instance->entity).type, type, arguments, instance->position) ==
+        TypeStore::Match::Yes)
+      return {store_.constructor(instance->entity), std::move(arguments)};
+  }
+  return spine;
+}
+
 Scheme Environment::generic_type(const Entity& data_type) {
+  if (const TypeExpr* head = data_type.declaration->instance_head) {
+    Converter converter(*this, *data_type.module, data_type.declaration->parameters);
+    return converter.finish(Converter::monotype(converter.type(*head), head->position));
+  }
   Scheme scheme{.variables = data_type.declaration->parameters, .type = store_.constructor(&data_type)};
   for (size_t i = 0; i < scheme.variables.size(); ++i) {
     scheme.type = store_.apply(scheme.type, store_.bound(i, scheme.variables[i]));
@@ -431,7 +448,7 @@ Type* Environment::polytype_of_package(Type* type) const {
 Type* Environment::representation(Type* type, const syntax::Scope* scope) {
   constexpr int kMaxNewtypes = 16;  // A newtype can be recursive.
   for (int i = 0; i < kMaxNewtypes; ++i) {
-    const Spine spine = spine_of(type);
+    const Spine spine = declared_form(type);
     const Entity* head = spine.head->constructor;
     if (head == nullptr || head->kind != Entity::Kind::Newtype ||
         spine.arguments.size() != head->declaration->parameters.size() ||

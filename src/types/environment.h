@@ -54,8 +54,11 @@ class Environment {
                              const syntax::Module& module);
   // With its own signature, or that of its default.
   Scheme method_scheme(const Entity& method, const syntax::QualifiedType& signature);
-  // A data type applied to its parameters.
+  // A data type applied to its parameters, or the head of a data instance.
   Scheme generic_type(const Entity& data_type);
+  // The type whose constructors make it, with the arguments of that. That is its head, but for a data family
+  // that has an instance for it.
+  Spine declared_form(Type* type);
 
   // A package is a value with hidden types, and their context. It is written as a polytype under a mark that
   // no program can name.

@@ -22,7 +22,8 @@ const Entity& family_of(const Equation& equation, const Entity& type_class, cons
   const Name name = equation.left->head().name.name;
   const std::vector<syntax::TypeDecl*>& families = type_class.declaration->families;
   const auto found = std::ranges::find(families, name, &syntax::TypeDecl::name);
-  if (found == families.end() || !module.scope.has_under_any_name((*found)->entity))
+  if (found == families.end() || (*found)->is_data_family ||
+      !module.scope.has_under_any_name((*found)->entity))
     fail(equation.left->position, "`{}` is not a visible type family of the class `{}`", name,
          type_class.name);
   return *(*found)->entity;
@@ -69,11 +70,22 @@ void add_unwritten(const Instance& instance, const syntax::TypeDecl& family, Env
   }
 }
 
+// It reduces nothing, since a data family makes no node of a family. It is there to be checked.
+Families::Equation as_equation(const syntax::TypeDecl& data_instance, Environment& environment) {
+  TypeStore& store = environment.store();
+  Families::Equation equation{data_instance.position, 0, environment.generic_type(*data_instance.entity).type,
+                              store.constructor(data_instance.entity)};
+  for (const Name name : data_instance.parameters)
+    equation.right = store.apply(equation.right, store.bound(equation.variables++, name));
+  return equation;
+}
+
 }  // namespace
 
 void add_equations(const syntax::Module& module, Environment& environment) {
   Families& families = environment.store().families();
   for (const syntax::TypeDecl* decl : module.types) {
+    if (decl->instance_head != nullptr) families.add(as_equation(*decl, environment));
     for (const Equation& equation : decl->equations) {
       if (decl->kind == Entity::Kind::Class) {
         convert_default(equation, *decl->entity, environment);
@@ -100,7 +112,9 @@ void add_equations(const Instance& instance, const std::vector<Equation>& writte
     environment.store().families().add(environment.convert(equation, family, *instance.module));
     std::erase(unwritten, family.declaration);
   }
-  for (const syntax::TypeDecl* family : unwritten) add_unwritten(instance, *family, environment);
+  for (const syntax::TypeDecl* family : unwritten) {
+    if (!family->is_data_family) add_unwritten(instance, *family, environment);
+  }
 }
 
 }  // namespace lazuli::types

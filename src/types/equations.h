@@ -5,7 +5,7 @@
 
 namespace lazuli::types {
 
-// Those of its closed families, and its `type instance` declarations.
+// Those of its closed families, and its instances of open ones and of data families.
 void add_equations(const syntax::Module& module, Environment& environment);
 
 // For each family of the instance's class: what the instance writes, or else what it borrows, or else the

@@ -82,6 +82,7 @@ bool may_depend_on_kinds(const Instance& instance, const syntax::ModuleSet& modu
 
 // The context of a `deriving` clause is the least that gives its methods what they need.
 Instances::Instances(Environment& environment) : environment_(environment), store_(environment.store()) {
+  for (const syntax::Module* module : environment.modules().modules()) add_equations(*module, environment);
   std::deque<Instance*> unsettled;
   for (syntax::Module* module : environment.modules().modules()) {
     absl::flat_hash_set<const syntax::Module*>& seen = seen_[module];
@@ -90,7 +91,6 @@ Instances::Instances(Environment& environment) : environment_(environment), stor
       if (!seen.contains(import.module) && seen_.contains(import.module))
         seen.insert(seen_.at(import.module).begin(), seen_.at(import.module).end());
     }
-    add_equations(*module, environment);
     for (const syntax::InstanceDecl* decl : module->instances)
       add_equations(add_declared(*decl, *module), decl->equations, environment);
     for (const syntax::TypeDecl* decl : module->types) {
@@ -224,6 +224,11 @@ Instance& Instances::add(Instance instance) {
   }
   similar.push_back(&added);
   by_class_[added.type_class].push_back(&added);
+  if (added.type != nullptr) {
+    Spine declared = environment_.declared_form(added.head.type->argument);
+    added.type = declared.head->constructor;
+    added.type_arguments = std::move(declared.arguments);
+  }
   return added;
 }
 
@@ -272,7 +277,7 @@ Instance Instances::derived_instance(const syntax::DerivedClass& derived, const 
   }
   const size_t dropped = environment_.kinds().arity_of_last_parameter(*type_class);
   if (spine.arguments.size() + 1 != type_class->declaration->parameters.size() ||
-      dropped > type.declaration->parameters.size()) {
+      dropped > (type.declaration->instance_head != nullptr ? 0 : type.declaration->parameters.size())) {
     fail(position, "cannot derive `{}` for `{}`: their kinds do not fit", type_class->name, type.name);
   }
   Type* subject = environment_.generic_type(type).type;
@@ -286,7 +291,8 @@ void Instances::choose_source(Instance& instance, const syntax::Derivation& deri
   if (instance.type_class->module->file->is_library() && instance.type_class->name.text() == "Typeable")
     return;
   using enum syntax::Derivation::Strategy;
-  if (instance.type == nullptr || instance.type->kind == Entity::Kind::Constructor)
+  if (instance.type == nullptr || instance.type->kind == Entity::Kind::Constructor ||
+      instance.type->declaration->is_data_family)
     refuse_derivation(instance, "it is not a data type");
   const syntax::Extensions& extensions = instance.module->extensions;
   syntax::Derivation::Strategy strategy = derivation.strategy;
@@ -332,7 +338,7 @@ void Instances::borrow(Instance& instance, const syntax::TypeExpr* via) {
 
 // A newtype's field, without the parameters that the instance's head leaves off. Null if that cannot be done.
 Type* Instances::wrapped_type(const Instance& instance) {
-  std::vector<Type*> arguments = instance.type_arguments();
+  std::vector<Type*> arguments = instance.type_arguments;
   const size_t kept = arguments.size();
   while (arguments.size() < instance.type->declaration->parameters.size())
     arguments.push_back(store_.rigid({}, 0));

@@ -31,8 +31,9 @@ struct Instance {
   bool is_incoherent =
       false;  // No choice waits to see whether it applies, nor does its own wait for another.
   const Entity* type_class = nullptr;
-  const Entity* type = nullptr;  // At the head of its last argument, unless a variable is.
-  Scheme head;                   // Its type is the predicate that it gives.
+  const Entity* type = nullptr;  // Of its last argument, as declared_form gives it. Null for a variable.
+  std::vector<Type*> type_arguments;
+  Scheme head;  // Its type is the predicate that it gives.
   syntax::Module* module = nullptr;
   Position position;
   const syntax::Declarations* methods = nullptr;
@@ -42,8 +43,6 @@ struct Instance {
   [[nodiscard]] std::string type_name() const {
     return type != nullptr ? std::string(type->name.text()) : "_";
   }
-  // The arguments of `type`.
-  [[nodiscard]] std::vector<Type*> type_arguments() const { return spine_of(head.type->argument).arguments; }
 };
 
 class Instances {

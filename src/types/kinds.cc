@@ -58,6 +58,7 @@ void Kinds::check_declaration(const syntax::TypeDecl& decl, const syntax::Module
   for (const Name parameter : decl.parameters) {
     store_.split_function(result, context.variables[parameter], result, decl.position);
   }
+  if (decl.instance_head != nullptr) check(*decl.instance_head, star_, context);
   for (const syntax::ConstructorDecl& constructor : decl.constructors) {
     Context own{module};
     for (size_t i = 0; i < decl.parameters.size(); ++i)

@@ -68,6 +68,7 @@ const std::vector<Role>& Roles::so_far(const Entity& type) {
   Role least = type.module->file->is_library() ? Role::Representational : Role::Phantom;
   if (type.kind == Entity::Kind::Class && &type != environment_.modules().builtin_type("Coercible"))
     least = Role::Nominal;
+  if (type.declaration->is_data_family || type.declaration->instance_head != nullptr) least = Role::Nominal;
   const auto [entry, is_new] = roles_.try_emplace(&type, type.declaration->parameters.size(), least);
   std::vector<Role>& roles = entry->second;
   if (!is_new || type.kind == Entity::Kind::Class) return roles;

@@ -198,6 +198,10 @@ void Solver::reduce(Wanted wanted, const std::vector<Given>& givens, Care care, 
   note_proof(wanted, by_instance_, parts_by_given_);
   evidence->kind = Evidence::Kind::Instance;
   evidence->instance = choice.instance;
+  // An instance may have had the equalities among its superclasses from a context that leads back to it.
+  for (const Wanted& implied : with_dependencies(wanted)) {
+    if (is_equality(implied.predicate)) solve_equality(want(implied.predicate, position, *module), out);
+  }
   for (const Predicate& needed : choice.instance->head.context) {
     reduce(want_part(wanted, store_.substitute(needed, complete(choice.variables), position)), givens, care,
            depth + 1, out);

@@ -28,7 +28,7 @@ OWN_MODULES = ("Control.Kernel", "Control.Parallel.Memo", "Control.Parallel.Sear
                "Data.MemoTrie")
 NOT_PROBED = re.compile(
     r"forever|until|m?fix|some|many|iterateUntil|unfold(r|l|Tree|Forest).*|from.*(Asc|Desc)List.*"
-    r"|.*(Monotonic|Antitone)|floatToDigits|mergeWithKey|gcast.|unsafe.*|trace.*"
+    r"|.*(Monotonic|Antitone)|floatToDigits|mergeWithKey|gcast.|catch|try|fromException|unsafe.*|trace.*"
 )
 # docs/library.md says how these differ.
 DIFFERENT = re.compile(r".* (getN|n)umCapabilities .*")

@@ -71,7 +71,8 @@ def parts_of(name: str, module: str) -> list[str]:
         return [method for line in re.findall(r"^  (.*?) ::", found[1], re.MULTILINE) for method in line.split(", ")]
     found = re.search(rf"^(?:data|newtype) {name}\b[^=]*=(.*(?:\n  \|.*)*)", everything, re.MULTILINE)
     assert found, f"{name} is not declared in lib/"
-    return [constructor_of(choice) for choice in found[1].split(" | ")] + re.findall(r"(\w+) ::", found[1])
+    constructors = [constructor_of(choice.split(" => ")[-1]) for choice in found[1].split(" | ")]
+    return constructors + re.findall(r"(\w+) ::", found[1])
 
 
 def export_list(module: str) -> list[re.Match[str]]:

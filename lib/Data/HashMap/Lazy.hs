@@ -21,6 +21,7 @@ import Data.Hashable
 import Lazuli.Base (Located (..))
 import Lazuli.HashTrie
 import Lazuli.Prim (Box (..))
+import qualified Lazuli.IsList as Exts
 import Lazuli.Text (failAt)
 import Prelude hiding (filter, foldl, foldr, lookup, map, null)
 
@@ -214,3 +215,8 @@ foldlWithKey' f start m = foldStrictly (\acc _ key x -> f acc key x) start m
 
 foldMapWithKey :: Monoid m => (k -> v -> m) -> HashMap k v -> m
 foldMapWithKey = foldNested
+
+instance (Eq k, Hashable k) => Exts.IsList (HashMap k v) where
+  type Item (HashMap k v) = (k, v)
+  fromList = fromList
+  toList = toList

@@ -42,6 +42,7 @@ import Lazuli.Base (Located)
 import Lazuli.Primitive
 import Lazuli.ST (ST)
 import Lazuli.Vector.Unbox (Unbox)
+import qualified Lazuli.IsList as Exts
 import Lazuli.Vector.Unboxed
 import Prelude (Bool, Either, Enum, Eq, Int, Maybe, Monad, Monoid, Num, Ord, Ordering, Traversable)
 
@@ -470,3 +471,8 @@ dropWhile = G.dropWhile
 span, break :: Unbox a => (a -> Bool) -> Vector a -> (Vector a, Vector a)
 span = G.span
 break = G.break
+
+instance Unbox a => Exts.IsList (Vector a) where
+  type Item (Vector a) = a
+  fromList = fromList
+  toList = toList

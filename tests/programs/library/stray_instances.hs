@@ -1,6 +1,10 @@
 -- Instances such as packages have, whose methods need what is left out, and which nothing calls.
 module Main (main) where
 
+import Control.Exception (ErrorCall (..), SomeException (..), displayException, toException)
+import qualified Control.Exception as IO
+import Control.Monad.Catch
+import Control.Monad.State
 import Data.Data
 import Data.IORef
 import Data.Typeable (gcast1, gcast2)
@@ -38,8 +42,20 @@ instance Show Counter where
     openBinaryFile "peeks" AppendMode >>= hClose
     withBinaryFile "peeks" AppendMode (\_ -> pure (show (peek counter)))
 
+instance Eq Counter where
+  _ == _ = unsafePerformIO (catch (IO.catch (IO.try (pure True) >>= either isCall pure) isCall) isCall)
+    where
+      isCall problem = pure (fromException problem == Just (ErrorCall ""))
+
+data Missing = Missing deriving (Show)
+
+instance Exception Missing where
+  displayException _ = "it is missing"
+
 main :: IO ()
 main = do
+  print (throwM Missing :: Maybe (), evalStateT (throwM Missing) () :: [()], throwM Missing :: Either SomeException ())
+  case toException (toException Missing) of SomeException problem -> putStrLn (displayException problem)
   print (Pile "ab", constrIndex pile, pile, showConstr pile, dataTypeName pileType, [Prefix, Infix])
   Counter ref <- Counter <$> newIORef 1
   writeIORef ref 2

@@ -1,3 +1,3 @@
-import Control.Exception (catch)
+import Control.Exception (ErrorCall (..), catch)
 main :: IO ()
-main = return ()
+main = return () `catch` \(ErrorCall _) -> return ()
