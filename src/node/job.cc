@@ -118,7 +118,7 @@ void Job::on_message(net::Message message, Time now) {
 }
 
 void Job::on_peer_lost(const net::Peer& peer, Time now) {
-  if (tree_.roster().place_of(peer)) ++own_counters_["peers_lost"];
+  if (tree_.roster().place_of(peer) && lost_peers_.insert(peer).second) ++own_counters_["peers_lost"];
   forget(peer, /*has_left=*/false, now);
 }
 

@@ -16,6 +16,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -175,6 +176,7 @@ class Job {
   uint64_t roster_version_ = 0;
   wire::Tally tally_;
   std::map<std::string, double> own_counters_;  // Those that the worker knows nothing of.
+  std::set<net::Peer> lost_peers_;              // Each new try to reach one fails again.
   Time last_tally_;
   Duration unjudged_{};  // Evaluated since then.
   std::optional<Turns> turns_;
