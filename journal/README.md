@@ -110,6 +110,7 @@ plan that was written before the code, and is not in the repository. `git show H
 | [Tables near the hardware](tables-near-the-hardware.md) | Packed states, mail that is posted again, and uneven shares |
 | [Blobs](blobs.md), [annexes](annexes.md) | A snapshot whose time follows what is new, and a part that fits no node |
 | [Sweeps](sweeps.md), [priorities](priorities.md) | Rows as jobs without records, and an order within a user's share |
+| [Pipelines](pipelines.md), [progress](progress.md) | A fed job owns a copy of its source's bytes; sparks carry weights, and nodes add up what is left |
 | [Files](files.md) | One stream with commands in it, which the root splits |
 | [Kernels](kernels.md) | WebAssembly runs on its task's evaluator, in steps between safe points |
 

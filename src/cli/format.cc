@@ -4,6 +4,7 @@
 #include <fmt/chrono.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <nlohmann/json.hpp>
 
@@ -62,6 +63,15 @@ std::string count_of(uint64_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
+std::string rough_time(double seconds) {
+  constexpr double kLeastCount = 2;
+  for (const auto& [unit, name] :
+       {std::pair(86400.0, "days"), std::pair(3600.0, "h"), std::pair(60.0, "min")}) {
+    if (seconds >= kLeastCount * unit) return fmt::format("{:.0f} {}", seconds / unit, name);
+  }
+  return fmt::format("{:.0f} s", std::ceil(seconds));
+}
+
 std::string costs_of(const store::SearchSoFar& search) {
   std::string text =
       search.has_best_cost() ? fmt::format("best cost {}", search.best_cost()) : "no solution yet";
@@ -110,10 +120,13 @@ std::string progress_of(const store::JobStatus& status) {
   // A search makes new sparks in every turn, and any `main` may make more once these are done.
   if (status.stats().has_search())
     text += ", " + costs_of(status.stats().search());
+  else if (progress.has_share_done())
+    text += fmt::format(", about {:.0f}% done, {} left", std::floor(100 * progress.share_done()),
+                        rough_time(progress.seconds_left()));
   else if (progress.top_sparks_done() < progress.top_sparks())
     text += fmt::format(", {} of main's {} done", progress.top_sparks_done(),
                         count_of(progress.top_sparks(), "spark"));
-  if (progress.has_top_sparks_seconds_left())
+  if (progress.has_top_sparks_seconds_left() && !progress.has_share_done())
     text += fmt::format(", the rest of those in about {:.0f} s", progress.top_sparks_seconds_left());
   return text + fmt::format(", sparks {} made {} stolen, heap {}, sent {}", status.stats().sparks_created(),
                             status.stats().sparks_stolen(), format_bytes(progress.held_bytes()),
@@ -195,6 +208,7 @@ Json status_json(const store::JobStatus& status) {
     feeds[feed.name()] = {{"job", Hash::from_bytes(feed.job()).hex()}, {"path", text_or_null(feed.path())}};
   const store::Progress& progress = status.progress();
   const store::SearchSoFar& search = status.stats().search();
+  const std::optional<double> share = share_done(status);
   const Hash id = Hash::from_bytes(status.id());
   return {{"id", id_of(status)},
           {"user", status.user()},
@@ -224,6 +238,8 @@ Json status_json(const store::JobStatus& status) {
             {"jobs_ahead", progress.jobs_ahead()},
             {"awaited_job",
              progress.awaited_job().empty() ? Json() : Json(Hash::from_bytes(progress.awaited_job()).hex())},
+            {"share_done", share ? Json(*share) : Json()},
+            {"seconds_left", progress.has_seconds_left() ? Json(progress.seconds_left()) : Json()},
             {"top_sparks", progress.top_sparks()},
             {"top_sparks_done", progress.top_sparks_done()},
             {"top_sparks_seconds_left",
@@ -331,6 +347,7 @@ Table jobs_table(const std::vector<store::JobStatus>& jobs) {
 }
 
 std::optional<double> share_done(const store::JobStatus& status) {
+  if (status.progress().has_share_done()) return status.progress().share_done();
   if (!status.has_rows()) return std::nullopt;
   const store::RowCounts& rows = status.rows();
   return static_cast<double>(rows.saved() + rows.failed() + rows.cancelled()) / std::max(1U, rows.total());

@@ -232,6 +232,8 @@ void RootJob::on_counted(Time now) {
   const store::Progress& progress = own_tally().progress();
   forecast_.note(progress.top_sparks(), progress.top_sparks_done(), now);
   const wire::Tally tally = total(now);
+  outlook_.note({tally.stats().run_seconds(), tally.stats().cpu_seconds(), tally.progress().weight_waiting(),
+                 tally.progress().weight_running(), progress.outermost_sparks()});
   context().store.report(job_, tally.stats(), tally.progress());
   if (race_.on_counted(own_tally(), tally, now)) follow_roster({}, now);
   invite_more(tally.stats(), now);
@@ -500,6 +502,11 @@ wire::Tally RootJob::total(Time now) {
   // A search makes new sparks in every turn.
   if (const std::optional<Duration> left = forecast_.time_left(now); left && !tally.stats().has_search())
     tally.mutable_progress()->set_top_sparks_seconds_left(seconds(*left));
+  if (const auto estimate = outlook_.estimate(director_.has_source());
+      estimate && !tally.stats().has_search()) {
+    tally.mutable_progress()->set_share_done(estimate->share_done);
+    tally.mutable_progress()->set_seconds_left(estimate->seconds_left);
+  }
   race_.describe(*tally.mutable_stats());
   explain_losses(*tally.mutable_stats());
   director_.describe(*tally.mutable_stats(), *tally.mutable_progress(), now);

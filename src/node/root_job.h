@@ -13,6 +13,7 @@
 #include "node/race.h"
 #include "node/snapshots/director.h"
 #include "policy/forecast.h"
+#include "policy/outlook.h"
 
 namespace lazuli::node {
 
@@ -97,6 +98,7 @@ class RootJob : public Job {
   std::optional<std::string> passed_limit_;  // The message.
   Time parted_by_ = kNever;                  // With a last snapshot, after that.
   policy::Forecast forecast_;
+  policy::Outlook outlook_;
   std::optional<Ending> ending_;
   LostWorkers lost_workers_;
   Quarantine quarantine_;

@@ -76,6 +76,8 @@ void add_to(store::Stats& total, const store::Stats& part) {
 void add_to(store::Progress& total, const store::Progress& part) {
   total.set_nodes_working(total.nodes_working() + part.nodes_working());
   total.set_sparks_waiting(total.sparks_waiting() + part.sparks_waiting());
+  total.set_weight_waiting(total.weight_waiting() + part.weight_waiting());
+  total.set_weight_running(total.weight_running() + part.weight_running());
   total.set_live_bytes(total.live_bytes() + part.live_bytes());
   total.set_held_bytes(total.held_bytes() + part.held_bytes());
   total.set_crowded_bytes(std::max(total.crowded_bytes(), part.crowded_bytes()));
@@ -130,7 +132,8 @@ void merge_smallest_pair(google::protobuf::RepeatedPtrField<wire::Timeline>& tim
 wire::Tally take_from_worker(wire::Tally claimed) {
   if (!is_sound(claimed.stats()) || static_cast<size_t>(claimed.timelines_size()) > heap::kMaxEvaluators ||
       !std::ranges::all_of(claimed.timelines(), [](const auto& one) { return is_sound(one); }) ||
-      !is_sound(claimed.waits()) || !is_sound(claimed.profile()) || !is_sound(claimed.heap()))
+      !is_sound(claimed.waits()) || !is_sound(claimed.profile()) || !is_sound(claimed.heap()) ||
+      !is_amount(claimed.progress().weight_waiting()) || !is_amount(claimed.progress().weight_running()))
     throw Error("its counters make no sense");
   wire::Tally tally;
   add_to(*tally.mutable_stats(), claimed.stats());
@@ -143,6 +146,9 @@ wire::Tally take_from_worker(wire::Tally claimed) {
   store::Progress& progress = *tally.mutable_progress();
   progress.set_top_sparks(claimed.progress().top_sparks());
   progress.set_top_sparks_done(claimed.progress().top_sparks_done());
+  progress.set_outermost_sparks(claimed.progress().outermost_sparks());
+  progress.set_weight_waiting(claimed.progress().weight_waiting());
+  progress.set_weight_running(claimed.progress().weight_running());
   progress.set_sparks_waiting(claimed.progress().sparks_waiting());
   progress.set_waits_for_store(claimed.progress().waits_for_store());
   progress.set_live_bytes(claimed.progress().live_bytes());

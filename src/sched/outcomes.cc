@@ -52,9 +52,11 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   if (drops_sparks_) machine_.sparks().clear();
   const bool made_sparks = machine_.sparks().size() > 0;
   if (has_peers_) self.longest_task = std::max(self.longest_task, task.ran_alone + took);
-  bool awaits_loop = made_sparks && publish_sparks(task, took, now);
-  if (const size_t length = machine_.sparks().take_list(); length > 0 && has_peers_)
-    awaits_loop = note_list(length) || awaits_loop;
+  bool awaits_loop = made_sparks && publish_sparks(task, machine_.sparks().created() - created, took, now);
+  if (const size_t length = machine_.sparks().take_list(); length > 0) {
+    task.lists.end_last(length);
+    awaits_loop = (has_peers_ && note_list(length)) || awaits_loop;
+  }
   if (made_sparks && shows_nodes)
     next_prompt_look_ = std::max(next_prompt_look_.load(), now - policy::kPromptLookCredit) +
                         (are_peers_at_work_ ? policy::kPromptLookCost : policy::kFruitlessLookCost);
@@ -127,16 +129,20 @@ void Scheduler::pay(const TaskRecord& task, const Outcome& outcome, Duration too
   if (ask_at_.load() == kNever) ask_at_ = now + policy::kShowDelay;
 }
 
-bool Scheduler::publish_sparks(TaskRecord& task, Duration took, Time now) {
+bool Scheduler::publish_sparks(TaskRecord& task, uint64_t created, Duration took, Time now) {
   const std::span<const machine::Spark> made = machine_.sparks().all();
   Stamp creator = Tasks::stamp(task);
   creator.ran += took;
   if (task.is_root) listener_.on_root_sparked(made, task.rank, now);
   note_codes(made);
-  sparks_.add_made(made, task.rank, task.sparks_made, {now, creator});
+  const bool is_outermost =
+      task.lists.add(made, created > made.size(), task.rank.weight, scales_.corrections());
+  // A scout shows that they are the next of a stream.
+  if (task.is_root && (is_outermost || machine_.sparks().scout())) outermost_sparks_ = root_sparks_.load();
+  sparks_.add_made(made, task.rank, task.sparks_made, {now, creator}, task.lists);
   own().last_code = task.last_code = made.back().code;
   if (has_peers_) ballast_.on_shown(made.back().code, took);
-  const bool awaits_loop = has_peers_ && note_sparks(made, task.rank, task.sparks_made);
+  const bool awaits_loop = has_peers_ && note_sparks(made, task.rank, task.sparks_made, task.lists);
   const bool is_held = !is_list(made) && ballast_.holds_at_first(made.front().code);
   if (task.sparks_made == 0) task.node_worked = has_peers_ ? all_worked() : Duration{};
   task.sparks_made += made.size();
@@ -148,7 +154,8 @@ bool Scheduler::publish_sparks(TaskRecord& task, Duration took, Time now) {
 }
 
 // The loop sees one spark of each kind, and all those that it may send to their data.
-bool Scheduler::note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial) {
+bool Scheduler::note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial,
+                            const OpenLists& lists) {
   constexpr size_t kMaxSamples = 64;
   std::vector<Notes::Spark>& notes = notes_.own().made;
   bool is_pressing = false;
@@ -163,7 +170,9 @@ bool Scheduler::note_sparks(std::span<const machine::Spark> made, const Rank& pa
     follows_data = follows_data || (matters && ballast_.follows_data(made[i].code));
     const bool is_sample = (is_first || made[i].code != made[i - 1].code) && notes.size() < kMaxSamples;
     if (matters || is_sample)
-      notes.push_back({made[i].thunk, parent.child(made[i].depth_words, serial + i), matters});
+      notes.push_back({made[i].thunk,
+                       parent.child(made[i].depth_words, serial + i, lists.of_spark(made[i].depth_words)),
+                       matters});
     is_pressing = is_pressing || matters;
   }
   note_listed(made);

@@ -21,6 +21,7 @@
 #include "sched/local/allowance.h"
 #include "sched/local/grains.h"
 #include "sched/local/result_samples.h"
+#include "sched/local/scales.h"
 #include "sched/local/search_kind.h"
 #include "sched/local/sparks.h"
 #include "sched/local/tasks.h"
@@ -123,6 +124,7 @@ class Scheduler {
   Shares& shares() { return shares_; }
   Grains& grains() { return grains_; }
   Sparks& sparks() { return sparks_; }
+  Scales& scales() { return scales_; }
   // Of each of the group's sparks.
   [[nodiscard]] std::optional<Duration> expected_time(const SparkQueue::Group& group) const;
   // What its first spark can be counted on to take. Zero if that is unknown.
@@ -191,6 +193,8 @@ class Scheduler {
   }
   // That the root has made, with those that were entered before any queue had them.
   [[nodiscard]] uint64_t root_sparks() const { return root_sparks_; }
+  // As many as it had made when it last began or lengthened its outermost list.
+  [[nodiscard]] uint64_t outermost_sparks() const { return outermost_sparks_; }
   // Sparks and tasks that turned out to be garbage.
   [[nodiscard]] uint64_t wasted() const { return sparks_.wasted() + tasks_.wasted(); }
   // Whether any of them was lately, so the job seems to search for a first solution.
@@ -243,8 +247,9 @@ class Scheduler {
   bool shows_sparks(Time now);
   void pay(const TaskRecord& task, const machine::Outcome& outcome, Duration took, Time& now);
   // These three return whether the task should wait until the loop has seen its sparks.
-  bool publish_sparks(TaskRecord& task, Duration took, Time now);
-  bool note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial);
+  bool publish_sparks(TaskRecord& task, uint64_t created, Duration took, Time now);
+  bool note_sparks(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial,
+                   const OpenLists& lists = {});
   bool note_list(size_t length);
   void note_codes(std::span<const machine::Spark> made);
   [[nodiscard]] size_t listed_slot(uint32_t code) const {
@@ -308,6 +313,8 @@ class Scheduler {
   std::optional<machine::Outcome::Kind> root_end_;
   heap::Handle root_value_;
   std::atomic<uint64_t> root_sparks_ = 0;
+  std::atomic<uint64_t> outermost_sparks_ = 0;
+  alignas(heap::kCacheLineBytes) Scales scales_{machine_.heap()};
 
   // The loop's alone.
   uint64_t sparks_made_ = 0;  // By no task of its own.

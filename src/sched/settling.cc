@@ -8,7 +8,7 @@
 namespace lazuli::sched {
 
 void Scheduler::serve(Value value, bool demanded) {
-  tasks_.start(value, Rank::awaited(), demanded ? Urgency::kDemanded : Urgency::kAwaited);
+  tasks_.start(value, scales_.rank_of(value), demanded ? Urgency::kDemanded : Urgency::kAwaited);
 }
 
 // A spark that slept with it would run only when it is needed, after all its siblings. Among many, one
@@ -36,13 +36,14 @@ void Scheduler::add_borrowed(const Batch& batch, const net::Peer& lender, Time n
     Rank rank = run.rank;
     for (size_t i = 0; i < run.count; ++i, ++thunk, ++rank.steps.back()) {
       const Value sibling = thunk == batch.thunks.begin() ? batch.thunks.back() : batch.thunks.front();
+      scales_.remember(*thunk, rank.weight);
       if (stays(rank, *thunk, sibling, arrival)) sparks_.add(rank, *thunk, {now, {}, /*is_borrowed=*/true});
     }
   }
   push_leaving();
 }
 
-void Scheduler::add_returned(Value thunk, Time now) { sparks_.add(Rank::awaited(), thunk, {now, {}}); }
+void Scheduler::add_returned(Value thunk, Time now) { sparks_.add(scales_.rank_of(thunk), thunk, {now, {}}); }
 
 void Scheduler::settle(Time now) {
   needs_settling_ = false;

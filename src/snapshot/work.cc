@@ -48,6 +48,7 @@ std::string write_work(machine::Machine& machine, sched::Scheduler& scheduler,
       out.byte(task->is_root ? kRoot : kTask);
       out.varint(id);
       write_rank(out, task->rank);
+      task->lists.write(out);
       out.varint(task->sparks_made);
       out.varint(task->ran_alone.count());
       out.varint(task->ran.load().count());
@@ -93,7 +94,9 @@ void load_work(machine::Machine& machine, sched::Scheduler& scheduler, std::stri
       machine.sparks().set_scout(heap.values.at(in.varint()));
     } else if (item == kSpark) {
       const Rank rank = read_rank(in);
-      scheduler.sparks().add(rank, heap.values.at(in.varint()), {now, {}});
+      const Value thunk = heap.values.at(in.varint());
+      scheduler.scales().remember(thunk, rank.weight);
+      scheduler.sparks().add(rank, thunk, {now, {}});
     } else if (item == kAttempt) {
       TaskRecord& attempter = record_of(heap.tasks.at(in.varint()));
       TaskRecord& task = record_of(heap.tasks.at(in.varint()));
@@ -102,6 +105,7 @@ void load_work(machine::Machine& machine, sched::Scheduler& scheduler, std::stri
     } else {
       const machine::TaskId id = heap.tasks.at(in.varint());
       TaskRecord& task = tasks.adopt(id, read_rank(in), item == kRoot);
+      task.lists.read(in);
       task.sparks_made = in.varint();
       task.ran_alone = Duration(in.varint());
       task.ran = Duration(in.varint());

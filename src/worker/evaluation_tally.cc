@@ -142,6 +142,10 @@ void Evaluation::count(wire::Tally& tally) {
   const sched::TopSparks::Counts top = top_sparks_.count(scheduler_.root_sparks());
   tally.mutable_progress()->set_top_sparks(top.made);
   tally.mutable_progress()->set_top_sparks_done(top.done);
+  const sched::Scales::Left left = sched::Scales::weigh(scheduler_.sparks(), scheduler_.tasks());
+  tally.mutable_progress()->set_weight_waiting(left.waiting);
+  tally.mutable_progress()->set_weight_running(left.running);
+  tally.mutable_progress()->set_outermost_sparks(scheduler_.outermost_sparks());
   tally.mutable_progress()->set_sparks_waiting(scheduler_.sparks().size());
   tally.mutable_progress()->set_waits_for_store(guard_.is_waiting() && guard_.spiller().is_disk_full());
   tally.mutable_progress()->set_stake_seconds(

@@ -91,7 +91,23 @@ main = print (sum (parMap rseq work [1 .. {count}]))
     wait_for(lambda: cluster.status(job)["progress"]["top_sparks"] == count, "all sparks to be made")
     wait_for(lambda: cluster.status(job)["progress"]["top_sparks_done"] > 0.7 * count, "progress")
     assert cluster.status(job)["progress"]["top_sparks_done"] < 0.8 * count
-    assert f"of main's {count} sparks done" in cluster.ok("status", job)
+    wait_for(lambda: f"of main's {count} sparks done" in cluster.ok("status", job), "any estimate to be withdrawn")
+
+
+def test_progress_estimates_nested_sparks(make_cluster, program):
+    """All leaves are alike, and short. An estimate needs 3% of them to have ended."""
+    cluster = make_cluster(2)
+    job = cluster.submit("--time-limit=170", program("""import Control.Parallel.Strategies
+count :: Int -> Int -> Int
+count 0 n = foldl (\\a i -> (31 * a + i) `rem` 1000003) n [1 .. 1000000]
+count depth n = sum (parMap rseq (count (depth - 1)) [5 * n .. 5 * n + 4])
+main = print (count 6 0)
+"""))
+    progress = wait_for(lambda: (now := cluster.status(job)["progress"])["seconds_left"] and now, "an estimate", 150)
+    assert 0 < progress["share_done"] < 1
+    wait_for(lambda: "% done" in cluster.ok("status", job), "the status to say so")
+    cluster.ok("cancel", job)
+    assert cluster.status(job)["progress"]["share_done"] is None
 
 
 def test_progress_leaves_out_the_sparks_within_a_spark(make_cluster):

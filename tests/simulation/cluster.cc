@@ -101,7 +101,7 @@ store::Task<> Cluster::follow_job(store::Session& session, store::JobLimits limi
   const Hash job = co_await session.submit(std::move(submission), "");
   job_ = job;
   is_submitted_ = true;
-  status_ = co_await session.wait(job, {});
+  status_ = co_await session.wait(job, [this](const store::JobStatus& so_far) { status_ = so_far; });
   answer_.error = status_.error();
   if (status_.state() == store::SAVED) {
     using Stream = store::ChunkWriter::Stream;

@@ -1,8 +1,11 @@
-// A job keeps its progress, and a restore ends, whatever becomes of one member or one file.
+// A job keeps its progress, and a restore ends, whatever becomes of one member or one file. So does the
+// estimate of that progress.
 #include <gmock/gmock.h>
 
 #include "base/file.h"
+#include "simulation/repairs_only.h"
 #include "simulation/snapshot_site.h"
+#include "simulation/trial.h"
 #include "snapshot/part.h"
 
 namespace lazuli::simulation {
@@ -527,6 +530,48 @@ TEST(Sweeping, ASharedFolderKeepsFewFilesThoughTheRootHasNone) {
   // Each of two writers has three snapshots, and a few bases.
   EXPECT_LE(std::ranges::count_if(site.files(), is_shared), 2 * 12);  // Each has a twin.
 }
+
+enum class Loss : uint8_t { kNone, kBorrower, kRoot };
+
+// Nodes are lost after two fifths of the job. A new root needs some readings before it says anything.
+void expect_good_estimates(size_t nodes, size_t evaluators, Loss loss) {
+  const Program program = workload("queens", {"11", "4"});
+  const Duration slice = 20ms;
+  const Duration clean = Trial(program, nodes, slice, {}, 1, evaluators).finish();
+  Trial trial(program, nodes, slice, {}, 1, evaluators);
+  const Time start = trial.network().now();
+  trial.network().run_for(clean * 2 / 5);
+  const size_t root = trial.root().value_or(0);
+  if (loss != Loss::kNone)
+    trial.network().crash(trial.address(loss == Loss::kRoot ? root : (root + 1) % nodes));
+  std::vector<std::pair<Time, store::Progress>> seen;
+  while (!trial.run_until_answered(trial.network().now() + clean / 20) && seen.size() < 100)
+    seen.emplace_back(trial.network().now(), trial.status().progress());
+  const Time end = trial.network().now();
+  EXPECT_EQ(trial.answer(), program.evaluate());
+  EXPECT_EQ(trial.stats().repairs() > 0, loss == Loss::kBorrower);
+  EXPECT_EQ(store::counter(trial.stats(), "rollbacks"), loss == Loss::kRoot ? 1 : 0);
+
+  std::erase_if(seen, [&](const auto& one) { return end - one.first < (end - start) / 10; });
+  const size_t good = std::ranges::count_if(seen, [&](const auto& one) {
+    const auto& [at, progress] = one;
+    const double ratio = progress.seconds_left() / seconds(end - at);
+    return ratio > 0.5 && ratio < 2 &&
+           std::abs(progress.share_done() - seconds(at - start) / seconds(end - start)) < 0.2;
+  });
+  EXPECT_GT(3 * good, 2 * seen.size());
+}
+
+TEST(Estimates, AreWithinTwiceOnOneThread) { expect_good_estimates(1, 1, Loss::kNone); }
+
+TEST(Estimates, AreWithinTwiceOnNodesThatLendAndSteal) { expect_good_estimates(3, 2, Loss::kNone); }
+
+TEST(Estimates, OutliveARepair) {
+  const RepairsOnly repairs_only;
+  expect_good_estimates(4, 1, Loss::kBorrower);
+}
+
+TEST(Estimates, OutliveARestore) { expect_good_estimates(4, 1, Loss::kRoot); }
 
 }  // namespace
 }  // namespace lazuli::simulation

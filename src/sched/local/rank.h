@@ -14,6 +14,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "sched/local/weight.h"
+
 namespace lazuli::sched {
 
 struct Rank {
@@ -23,6 +25,7 @@ struct Rank {
   absl::InlinedVector<uint64_t, 4> steps;
   // The stack that one processor would have here. Shallow work is usually large.
   uint64_t depth_words = 0;
+  Weight weight;  // It has no part in the order.
 
   static constexpr uint64_t step(uint64_t stack_words, uint64_t serial) {
     constexpr int kSerialBits = 40;
@@ -36,8 +39,9 @@ struct Rank {
 
   static Rank last() { return {{UINT64_MAX}, 0}; }
 
-  [[nodiscard]] Rank child(uint64_t stack_words, uint64_t serial) const {
+  [[nodiscard]] Rank child(uint64_t stack_words, uint64_t serial, const Weight& part = {}) const {
     Rank rank = *this;
+    rank.weight = part;
     if (rank.steps.size() == kMaxSteps) rank.steps.pop_back();
     rank.steps.push_back(step(stack_words, serial));
     rank.depth_words += stack_words;

@@ -11,6 +11,7 @@ inline void write_rank(ByteWriter& out, const Rank& rank) {
   out.varint(rank.depth_words);
   out.varint(rank.steps.size());
   for (const uint64_t step : rank.steps) out.word(step);
+  write_weight(out, rank.weight);
 }
 
 inline Rank read_rank(ByteReader& in) {
@@ -18,6 +19,7 @@ inline Rank read_rank(ByteReader& in) {
   rank.steps.resize(in.count());
   if (rank.steps.size() > Rank::kMaxSteps) throw Error("malformed rank: it is too long");
   for (uint64_t& step : rank.steps) step = in.word();
+  rank.weight = read_weight(in);
   return rank;
 }
 

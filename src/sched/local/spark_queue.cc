@@ -36,6 +36,7 @@ void SparkQueue::add(const Rank& rank, std::span<const Spark> siblings, const Or
     young_.splice(young_.end(), old_, last_->position_);
   }
   last_->sparks_.insert(last_->sparks_.end(), siblings.begin(), siblings.end());
+  last_->rank_.weight = rank.weight;
   last_->added_ += siblings.size();
   last_->origin_.creator = origin.creator;
   size_ += siblings.size();

@@ -43,7 +43,7 @@ Sparks::Latched::~Latched() {
 }
 
 void Sparks::add_made(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial,
-                      const SparkQueue::Origin& origin) {
+                      const SparkQueue::Origin& origin, const OpenLists& lists) {
   Store& store = own();
   const Latched queue(*this, store);
   if (queue->size() == 0) store.stocked_at.store(origin.made_at, std::memory_order_relaxed);
@@ -52,7 +52,7 @@ void Sparks::add_made(std::span<const machine::Spark> made, const Rank& parent, 
     store.scratch.clear();
     for (size_t i = first; i < made.size() && made[i].depth_words == depth_words; ++i)
       store.scratch.push_back({made[i].thunk, Rank::step(depth_words, serial + i), made[i].code});
-    queue->add(parent.child(depth_words, serial + first), store.scratch, origin);
+    queue->add(parent.child(depth_words, serial + first, lists.of_spark(depth_words)), store.scratch, origin);
   }
 }
 

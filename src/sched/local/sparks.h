@@ -58,7 +58,7 @@ class Sparks : private heap::Roots {
 
   // The sparks that a task has just made. `serial` counts all that it has made.
   void add_made(std::span<const machine::Spark> made, const Rank& parent, uint64_t serial,
-                const SparkQueue::Origin& origin);
+                const SparkQueue::Origin& origin, const OpenLists& lists = {});
   void add(const Rank& rank, Value thunk, const SparkQueue::Origin& origin);
   // The next of the calling evaluator's batch.
   std::optional<Taken> take_batched();

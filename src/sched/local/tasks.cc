@@ -110,6 +110,7 @@ TaskRecord& Tasks::add(machine::TaskId id, Rank rank, Urgency urgency) {
   task.id = id;
   task.rank = std::move(rank);
   task.lent_rank.reset();
+  task.lists.clear();
   task.grain.reset();
   task.began_at = {};
   task.is_root = task.has_blocked = false;
@@ -147,7 +148,7 @@ TaskRecord& Tasks::start(Value goal, Rank rank, Urgency urgency) {
 }
 
 TaskRecord& Tasks::start_root(Value goal) {
-  TaskRecord& task = start(goal, {}, Urgency::kDemanded);
+  TaskRecord& task = start(goal, {.weight = {1}}, Urgency::kDemanded);
   task.is_root = true;
   machine_.set_weak(task.id, false);
   root_ = &task;

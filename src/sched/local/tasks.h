@@ -67,6 +67,7 @@ struct alignas(heap::kCacheLineBytes) TaskRecord {
   uint64_t born_old_bytes = 0;  // In objects too large for the nursery, which no collection promotes.
   uint64_t promoted_before_bytes = 0;
   uint64_t live_before_bytes = 0;
+  OpenLists lists;
 
   [[nodiscard]] const Rank& turn_rank() const { return lent_rank ? *lent_rank : rank; }
 
@@ -218,6 +219,10 @@ class Tasks {
   News take_news();
   // Null if it has ended.
   [[nodiscard]] TaskRecord* find(machine::TaskId id) const;
+  [[nodiscard]] std::vector<TaskRecord*> all() const;
+  [[nodiscard]] static bool is_blocked(const TaskRecord& task) {
+    return task.state == TaskRecord::State::kBlocked;
+  }
   [[nodiscard]] const TaskRecord* held_by(size_t evaluator) const { return seats_[evaluator].held; }
   // Of the oldest spark that has not ended.
   [[nodiscard]] std::optional<Time> first_start() const;
@@ -266,7 +271,6 @@ class Tasks {
   [[nodiscard]] Seat& seat() const { return seats_[heap::this_evaluator()]; }
   // Null if no task has had an id near it.
   [[nodiscard]] TaskRecord* record(machine::TaskId id) const;
-  [[nodiscard]] std::vector<TaskRecord*> all() const;
   TaskRecord& add(machine::TaskId id, Rank rank, Urgency urgency);
   TaskRecord& spawn(Value goal, Rank rank, Urgency urgency);
 

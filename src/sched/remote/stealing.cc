@@ -16,11 +16,12 @@ bool is_hungry(Wish kind) { return kind == Wish::kIdle || kind == Wish::kSoon; }
 void write_rank(wire::Rank& out, const Rank& rank) {
   out.mutable_steps()->Add(rank.steps.begin(), rank.steps.end());
   out.set_depth_words(rank.depth_words);
+  out.set_weight(rank.weight.value());
 }
 
 Rank read_rank(const wire::Rank& rank) {
   if (static_cast<size_t>(rank.steps_size()) > Rank::kMaxSteps) throw Error("malformed rank: it is too long");
-  return {{rank.steps().begin(), rank.steps().end()}, rank.depth_words()};
+  return {{rank.steps().begin(), rank.steps().end()}, rank.depth_words(), Weight::checked(rank.weight())};
 }
 
 }  // namespace
@@ -425,7 +426,9 @@ void Stealing::grant(const net::Peer& to, const Batch& batch, Occasion occasion,
   scheduler_.pass_on_codes();
   wire::Steal message;
   wire::Grant& grant = *message.mutable_grant();
-  for (const Batch::Run& run : batch.runs) {
+  for (size_t next = 0; const Batch::Run& run : batch.runs) {
+    for (const size_t end = next + run.count; next < end; ++next)
+      scheduler_.scales().remember(batch.thunks[next], run.rank.weight);
     wire::Run& out = *grant.add_runs();
     write_rank(*out.mutable_rank(), run.rank);
     out.set_count(run.count);
