@@ -3,7 +3,7 @@
 -- | The parts that need no catching. A program that uses `catch`, `try` or `fromException` is refused.
 module Control.Exception
   ( evaluate, assert, Exception (toException, fromException, displayException), SomeException (..), ErrorCall (..)
-  , throw, throwIO, catch, try
+  , ArithException (..), throw, throwIO, catch, try
   ) where
 
 import Lazuli.Base (Located)
@@ -55,6 +55,20 @@ instance Show ErrorCall where
   show (ErrorCall message) = message
 
 instance Exception ErrorCall
+
+data ArithException = Overflow | Underflow | LossOfPrecision | DivideByZero | Denormal | RatioZeroDenominator
+  deriving (Eq, Ord)
+
+instance Show ArithException where
+  show problem = case problem of
+    Overflow -> "arithmetic overflow"
+    Underflow -> "arithmetic underflow"
+    LossOfPrecision -> "loss of precision"
+    DivideByZero -> "divide by zero"
+    Denormal -> "denormal"
+    RatioZeroDenominator -> "Ratio has zero denominator"
+
+instance Exception ArithException
 
 instance Exception IOError
 

@@ -43,7 +43,7 @@ constexpr auto kFeatures = std::to_array<Feature>({
      " izipWith4 izipWith5 izipWith6 iscanr iscanr' imapMaybeM fold1M_ fold1M'_ ifoldrM ifoldrM' unsafeHeadM"
      " unsafeLastM unsafeUpdate_ unsafeAccumulate_ growFront concatNE ",
      "use `generate`, `indexed` or the plain function"},
-    {"the rest of lazy Text", " Data.Text.Lazy ", "", "use `Data.Text`, and its `concat` for a builder"},
+    {"the rest of lazy Text", " Data.Text.Lazy ", "", "use `Data.Text`"},
     {"encodings other than valid UTF-8 and Latin-1", " Data.Text.Encoding.Error ",
      " decodeUtf8' decodeUtf8With decodeUtf16LE decodeUtf16BE encodeUtf16LE encodeUtf16BE ",
      "use `decodeUtf8` or `decodeLatin1`"},

@@ -33,7 +33,8 @@ NOT_PROBED = re.compile(
 # docs/library.md says how these differ.
 DIFFERENT = re.compile(r".* (getN|n)umCapabilities .*")
 # The samples are of the strict type with the same name.
-UNSAMPLED_MODULES = ("Data.ByteString.Lazy", "Data.ByteString.Builder", "Data.Binary", "Data.Data")
+UNSAMPLED_MODULES = ("Data.ByteString.Lazy", "Data.ByteString.Builder", "Data.Binary", "Data.Data",
+                     "Data.Text.Lazy.Builder")
 NO_SAMPLES = re.compile(r"forall|PrimState|MVector|Vector v")
 MOST_ARGUMENTS = 4
 VARIABLE = re.compile(r"(?<![\w'])(?!forall)[a-z_][\w']*")

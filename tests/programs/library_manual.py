@@ -33,9 +33,10 @@ Results differ from GHC's in these places:
 | Inserting an equal key in a `HashMap` | Replaces it. GHC keeps the old if both values are at one address |
 | `castDoubleToWord64`, `hash` | Every NaN has the bits of `0 / 0` |
 | `toChunks` of lazy `Text` from input | Chunks of about 32 kB. GHC's depend on how the bytes arrive |
+| `toChunks` of what a builder of `Text` makes | Other chunks |
 | `numCapabilities` | Always 64, since an answer must not depend on the cluster |
 | The global generator | Starts as `mkStdGen` of `--seed`, which is 0 by default. `initStdGen` is `newStdGen` |
-| `runPar` | Fails if any task fails or waits for ever, even one that the result does not need |
+| `runPar` | Fails if any task fails or waits for ever, even one that the result does not need. `IVar`s of two `runPar`s may be `==` |
 | `getProgName` | Always `"Main"` |
 | `isProperSubmapOf` on `IntMap` | Always right. GHC 9.0 sometimes says `False` wrongly |
 """

@@ -2,6 +2,7 @@
 
 -- Modules that packages import for the sake of their instances.
 import Control.Applicative.Backwards
+import Control.Exception (ArithException (..))
 import Control.Monad.Cont
 import Control.Monad.Identity
 import qualified Control.Monad.State as Any
@@ -29,8 +30,11 @@ import Data.Scientific
 import qualified Data.Set as Set
 import qualified Data.Text as Strict
 import qualified Data.Text.Lazy as Text
+import qualified Data.Text.Lazy.Builder as Builder
+import qualified Data.Text.Lazy.IO as Text
 import GHC.Exts
 import GHC.Stack
+import System.IO (stdout)
 
 newtype Stack a = Stack [a] deriving (Show)
 
@@ -71,3 +75,7 @@ main = do
   print (Text.takeWhile isAlpha text, Text.dropWhile isAlpha text, Text.foldl' (flip (:)) "" text, Text.foldr (:) "" text, Text.all isAlpha text, Text.any isSpace text)
   print (Text.isPrefixOf (Text.pack "abc") text, Text.toLower text, Text.toUpper text, Text.toCaseFold text)
   print (withFrozenCallStack (asProxyTypeOf (getDown (Down 1)) (Proxy :: Proxy Double)))
+  let built = Builder.singleton '<' <> Builder.fromLazyText text <> Builder.fromText (Strict.pack "|") <> foldMap (Builder.fromString . show) [1 .. 70]
+  Text.hPutStr stdout text >> Text.hPutStrLn stdout (Builder.toLazyText built)
+  print (built == mempty, compare mempty built, Builder.singleton 'a', Text.take 3 (Builder.toLazyText (foldMap Builder.singleton ['a' ..])))
+  print [Overflow, Underflow, LossOfPrecision, DivideByZero, Denormal, RatioZeroDenominator]

@@ -1,11 +1,13 @@
 -- | Input and output of lazy `Text`. Input is read only as far as it is demanded.
-module Data.Text.Lazy.IO (getContents, getLine, readFile, interact, putStr, putStrLn, writeFile, appendFile) where
+module Data.Text.Lazy.IO
+  (getContents, getLine, readFile, interact, putStr, putStrLn, hPutStr, hPutStrLn, writeFile, appendFile) where
 
 import qualified Data.ByteString as Bytes
 import qualified Data.ByteString.Lazy as Lazy
 import qualified Data.Text.IO as Strict
 import Data.Text.Lazy (Text, fromChunks, fromStrict, pack, toChunks)
 import Lazuli.Files (IOMode (..), writeWith)
+import Lazuli.Handle (Handle)
 import Lazuli.IO (Direction (..), isBinary)
 import Lazuli.Utf8 (decodedPrefix)
 import qualified Prelude
@@ -34,6 +36,10 @@ interact respond = getContents >>= putStr . respond
 putStr, putStrLn :: Text -> IO ()
 putStr = mapM_ Strict.putStr . toChunks
 putStrLn text = putStr text >> putChar '\n'
+
+hPutStr, hPutStrLn :: Handle -> Text -> IO ()
+hPutStr handle = mapM_ (Strict.hPutStr handle) . toChunks
+hPutStrLn handle text = hPutStr handle (text <> pack "\n")
 
 writeFile, appendFile :: FilePath -> Text -> IO ()
 writeFile path = writeWith WriteMode path . putStr
