@@ -36,7 +36,8 @@ Results differ from GHC's in these places:
 | `toChunks` of what a builder of `Text` makes | Other chunks |
 | `numCapabilities` | Always 64, since an answer must not depend on the cluster |
 | The global generator | Starts as `mkStdGen` of `--seed`, which is 0 by default. `initStdGen` is `newStdGen` |
-| `runPar` | Fails if any task fails or waits for ever, even one that the result does not need. `IVar`s of two `runPar`s may be `==` |
+| `runPar` | Fails if any task fails or waits for ever, even one that the result does not need |
+| `==` on `IVar`s of two `runPar`s | May be `True` |
 | `getProgName` | Always `"Main"` |
 | `isProperSubmapOf` on `IntMap` | Always right. GHC 9.0 sometimes says `False` wrongly |
 """
