@@ -9,6 +9,7 @@
 
 #include "table/finder.h"
 #include "table/packed.h"
+#include "table/sets.h"
 
 // Only generated code calls a kernel, and that needs as much. The standard headers must come first.
 #pragma clang attribute push(__attribute__((target("avx2,bmi,bmi2"))), apply_to = function)
@@ -20,7 +21,7 @@
 namespace lazuli::table {
 namespace {
 
-enum class Shelf : uint8_t { kItems, kSpare, kDealt };
+enum class Shelf : uint8_t { kItems, kSpare, kDealt, kUnpacked };
 
 // What was there is lost.
 template <typename Item, Shelf>
@@ -141,11 +142,6 @@ void write_block(std::span<const Item> items, Allocate allocate) {
 
 template <typename Item>
 void finish(std::span<Item> items, Repeats repeats, Allocate allocate) {
-  if constexpr (std::is_same_v<Item, Bare>) {
-    if (repeats == Repeats::kDrop)
-      return write_distinct({reinterpret_cast<const Word*>(items.data()), drop_repeats(items).size()},
-                            allocate);
-  }
   write_block<Item>(repeats == Repeats::kDrop ? drop_repeats(items) : items, allocate);
 }
 
@@ -191,7 +187,8 @@ class Striker {
   void strike(const Subtrahend& other) {
     if (Packed::is_packed(other.block)) {
       const Packed packed(other.block);
-      return confirm(suspects(packed.extent(), other.sieve), packed);
+      if (!strike_all(packed, !other.sieve.empty())) confirm(suspects(packed.extent(), other.sieve), packed);
+      return;
     }
     const Entries theirs(other.block);
     if (theirs.empty()) return;
@@ -232,21 +229,52 @@ class Striker {
     return found.first(count);
   }
 
+  // Unless the other is several times as dense, it is quicker to unpack it than to look each up.
+  bool strike_all(const Packed& other, bool has_sieve) {
+    if (static_cast<uint32_t>(entries_.shape()) != 0) return false;
+    const std::span<const Word> near = entries_.within(other.extent()).hashes();
+    if (near.empty()) return true;
+    const Packed::Slice slice = other.within({near.front(), near.back()});
+    if (slice.size > (has_sieve ? 1 : 4) * near.size()) return false;
+    const std::span<Word> theirs = scratch<Word, Shelf::kUnpacked>(slice.size);
+    other.unpack(slice, theirs.data());
+    mark_common(near, theirs, &are_struck_[near.data() - entries_.hashes().data()]);
+    return true;
+  }
+
+  // In batches, so that the misses of the cache overlap.
   [[gnu::flatten]] void confirm(std::span<const uint32_t> near, const Packed other) {
-    constexpr size_t kAhead = 16;
+    constexpr size_t kBatch = 128;
     const Word* const hashes = entries_.hashes().data();
     uint8_t* const are_struck = are_struck_.data();
     const bool are_words = static_cast<uint32_t>(entries_.shape()) == 0;
-    for (size_t n = 0; n < near.size(); ++n) {
-      if (n + kAhead < near.size()) other.prefetch(hashes[near[n + kAhead]]);
-      const uint32_t i = near[n];
-      if (are_words || entries_[i].tail.key_size == 0) are_struck[i] |= other.contains(hashes[i]) ? 1 : 0;
+    std::array<std::pair<uint32_t, Packed::Bucket>, kBatch> found;
+    while (!near.empty()) {
+      const std::span<const uint32_t> batch = near.first(std::min(kBatch, near.size()));
+      near = near.subspan(batch.size());
+      size_t count = 0;
+      for (const uint32_t i : batch) {
+        found[count] = {i, other.bucket_of(hashes[i])};
+        count += found[count].second.size > 0 ? 1 : 0;
+      }
+      for (const auto& [i, bucket] : std::span(found).first(count))
+        if (are_words || entries_[i].tail.key_size == 0)
+          are_struck[i] |= other.has(bucket, hashes[i]) ? 1 : 0;
     }
   }
 
   const Entries entries_;
   const std::span<uint8_t> are_struck_;
 };
+
+void unite_distinct(std::span<const Entries> pieces, Allocate allocate) {
+  size_t count = 0;
+  for (const Entries& piece : pieces) count += piece.size();
+  const auto words = [](std::span<Bare> room) { return reinterpret_cast<Word*>(room.data()); };
+  write_distinct(sort_distinct(pieces, words(scratch<Bare, Shelf::kItems>(count)),
+                               words(scratch<Bare, Shelf::kSpare>(count))),
+                 allocate);
+}
 
 Entries deal_hashes(std::span<const Word> hashes, int depth) {
   const std::span<Word> dealt = scratch<Word, Shelf::kDealt>(hashes.size());
@@ -263,11 +291,15 @@ void write_distinct(std::span<const Word> hashes, Allocate allocate) {
 }
 
 void sort(Draft draft, Repeats repeats, Allocate allocate) {
+  if (draft.layout == Layout::kHashes && repeats == Repeats::kDrop)
+    return unite_distinct({{Entries::without_tails(draft.words)}}, allocate);
   with_item(common_shape(draft),
             [&]<typename Item>(Item) { finish(sorted(read_items<Item>(draft)), repeats, allocate); });
 }
 
 void unite(std::span<const Entries> pieces, Repeats repeats, Allocate allocate) {
+  if (common_shape(pieces) == Bare::kShape && repeats == Repeats::kDrop)
+    return unite_distinct(pieces, allocate);
   with_item(common_shape(pieces),
             [&]<typename Item>(Item) { finish(sorted(read_items<Item>(pieces)), repeats, allocate); });
 }
@@ -287,13 +319,15 @@ void subtract(const Entries& entries, size_t count, Subtrahends others, Allocate
   for (size_t i = 0; i < count; ++i)
     if (const Subtrahend other = others(i); !other.block.empty()) striker.strike(other);
   if (entries.shape() == Bare::kShape) {
-    const std::span<Bare> kept = scratch<Bare, Shelf::kItems>(entries.size());
-    size_t size = 0;
+    const auto size = static_cast<size_t>(std::ranges::count(striker.are_struck(), 0));
+    Word* const block = allocate(block_words(size, Bare::kShape, 0));
+    Word* kept = block + kHeadWords;
     for (const Word* hash = entries.hashes().data(); const uint8_t is_struck : striker.are_struck()) {
-      kept[size] = {*hash++};
-      size += 1 - is_struck;
+      *kept = *hash++;
+      kept += 1 - is_struck;
     }
-    return write_block<Bare>(kept.first(size), allocate);
+    *kept = 0;
+    return write_head(block, size, Bare::kShape);
   }
   with_item(entries.shape(), [&]<typename Item>(Item) {
     const std::span<Item> items = read_items<Item>({&entries, 1});

@@ -16,7 +16,7 @@ constexpr size_t words_for(size_t bits) { return (bits + 63) / 64 + 1; }
 
 }  // namespace
 
-// contains() reads the low bits of three hashes beyond the last.
+// has() reads the low bits of three hashes beyond the last.
 Packed::Parts::Parts(size_t count, Stretch extent) : count(count) {
   const Word gap = (extent.last - extent.first) / count;
   width = std::min(kWidestBits, static_cast<int>(std::bit_width(gap - gap / 4)));

@@ -34,6 +34,12 @@ class Packed {
     size_t bit = 0;
   };
 
+  // The indices at which a hash may be.
+  struct Bucket {
+    uint32_t first;
+    uint32_t size;
+  };
+
   static bool is_packed(std::span<const Word> block) { return block[1] == kPacked; }
   // Whether a block with this head, which is not packed, should be.
   static bool suits(std::span<const Word> block);
@@ -50,34 +56,36 @@ class Packed {
   [[nodiscard]] Slice within(Stretch stretch) const;
   void unpack(Slice slice, Word* out) const;
 
-  // For a hash within its extent.
-  [[nodiscard]] bool contains(Word hash) const {
-    const Word distance = hash - extent_.first;
-    const size_t bucket = distance >> parts_.width;
+  // A look-up, of a hash within its extent, is these two. The first prefetches what the second reads.
+  [[nodiscard]] Bucket bucket_of(Word hash) const {
+    const size_t bucket = (hash - extent_.first) >> parts_.width;
     const size_t start = start_of(bucket);
     const Word tallies = bits_at(tallies_, start + bucket / kBucketsPerStart * kBucketsPerStart);
     const size_t earlier = bucket % kBucketsPerStart;
     const unsigned skipped = _tzcnt_u64(_pdep_u64(Word{1} << earlier, ~tallies << 1 | 1));
-    const unsigned here = _tzcnt_u64(~(tallies >> skipped % 64));
-    if (skipped + here >= kWidestBits) [[unlikely]]
-      return within({hash, hash}).size > 0;
+    const unsigned size = _tzcnt_u64(~(tallies >> skipped % 64));
+    if (skipped + size >= kWidestBits) [[unlikely]] {
+      const Slice slice = within({hash, hash});
+      return {static_cast<uint32_t>(slice.from), static_cast<uint32_t>(slice.size)};
+    }
     const size_t first = start + skipped - earlier;
-    const Word low = distance & low_mask(parts_.width);
+    const char* const lows = reinterpret_cast<const char*>(lows_) + first * parts_.width / 8;
+    __builtin_prefetch(lows);
+    __builtin_prefetch(lows + 20);
+    return {static_cast<uint32_t>(first), size};
+  }
+  [[nodiscard]] bool has(Bucket bucket, Word hash) const {
+    const auto [first, size] = bucket;
+    const Word low = (hash - extent_.first) & low_mask(parts_.width);
     // How many a bucket has cannot be predicted, and few have more.
     const unsigned matches = static_cast<unsigned>(low_at(first) == low) |
                              static_cast<unsigned>(low_at(first + 1) == low) << 1 |
                              static_cast<unsigned>(low_at(first + 2) == low) << 2;
-    if ((matches == 0 ? here : 0) > 3) [[unlikely]] {
-      for (size_t i = first + 3; i < first + here; ++i)
+    if ((matches == 0 ? size : 0) > 3) [[unlikely]] {
+      for (size_t i = first + 3; i < first + size; ++i)
         if (low_at(i) == low) return true;
     }
-    return _bzhi_u32(matches, here) != 0;
-  }
-  // For the same, a while before.
-  [[gnu::always_inline]] void prefetch(Word hash) const {
-    const size_t bucket = (hash - extent_.first) >> parts_.width;
-    const size_t near = start_of(bucket) + bucket % kBucketsPerStart;
-    __builtin_prefetch(reinterpret_cast<const char*>(lows_) + near * parts_.width / 8);
+    return _bzhi_u32(matches, size) != 0;
   }
 
  private:

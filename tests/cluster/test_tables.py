@@ -50,7 +50,7 @@ def start_slow_levels(cluster, program):
 @pytest.fixture
 def owners(make_cluster):
     """On a crowded machine a run on one node may win the race, and that has no owners."""
-    return make_cluster(3, "--threads=1", LAZULI_SWITCHES="-race,-retreat")
+    return make_cluster(8, "--threads=1", LAZULI_SWITCHES="-race,-retreat")
 
 
 def test_pieces_go_from_owner_to_owner(owners):

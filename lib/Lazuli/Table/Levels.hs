@@ -19,8 +19,8 @@ foreign import prim "LevelNote" levelNote :: Int -> Int -> Int
 -- | Where the successors of some states have gone so far.
 data Outlet = Posted !Int | Piled !Pile
 
--- | Writes the successors of some states.
-type Expander = [Span] -> Writer Outlet
+-- | Writes the successors of some states, in drafts of a weight.
+type Expander = Int -> [Span] -> Writer Outlet
 
 levels :: Key s => (s -> [s]) -> [s] -> [Table s ()]
 {-# INLINE levels #-}
@@ -41,8 +41,8 @@ levelsWith pastOf next starts = search layout expand pastOf first
     write s draft = let !keyed = putKey layout s draft in putValue layout () keyed
     add = pileDraft KeepOne rootZone layout
     first = settle KeepOne rootZone (pour write add add emptyPile 0 starts)
-    expand part flush outlet =
-      pour write (flush False) (flush True) outlet (6 * entriesIn part)
+    expand weight part flush outlet =
+      pourUpTo weight write (flush False) (flush True) outlet (6 * entriesIn part)
         [ t | Span stored from to <- part, let !block = unpacked stored
             , i <- [from .. to - 1], let !s = keyAt block i, t <- next s, differs s t ]
     differs :: s -> s -> Bool
@@ -152,14 +152,16 @@ guessFrom layout expand depth targets =
 source :: Layout -> Expander -> Ticket -> Zone -> [Span] -> Sent
 source layout expand ticket zone part
   | zone == rootZone = Sent 0 (unposted (outboxOf layout expand part))
-  | otherwise = case expand part post (Posted 0) of
+  | otherwise = case expand weight part post (Posted 0) of
       Posted posted -> Sent posted (outboxAt zone 1 (outboxOf layout expand part))
   where
+    -- A small draft stays in the cache while it is dealt, but each shard's piece of it has a cost.
+    weight = min (maxWeight zone) (max (maxWeight zone `quot` 4) (shiftLeft 256 (depthOf zone)))
     post isLast (Posted number) draft = Posted (postDraft ticket zone layout isLast number draft)
 
 outboxOf :: Layout -> Expander -> [Span] -> Trie
 {-# NOINLINE outboxOf #-}
-outboxOf layout expand part = case expand part add (Piled emptyPile) of Piled piled -> settle KeepOne rootZone piled
+outboxOf layout expand part = case expand (maxWeight (entriesIn part)) part add (Piled emptyPile) of Piled piled -> settle KeepOne rootZone piled
   where
     add _ (Piled below) draft = Piled (pileDraft KeepOne rootZone layout below draft)
 

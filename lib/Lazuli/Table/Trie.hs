@@ -7,7 +7,7 @@
 module Lazuli.Table.Trie
   ( Trie (..), Far, View (..), Tidy (..), Pile
   , far, near, count, leaf, fork, branch, compact, stow, isSpread, narrow, open, lower, upper, spans, allSpans, blocks
-  , blockFor, repeatsOf, unite, sieved, without, emptyPile, pile, pileDraft, settle, triesOf, isThinned, pour
+  , blockFor, repeatsOf, unite, sieved, without, emptyPile, pile, pileDraft, settle, triesOf, isThinned, pour, pourUpTo
   ) where
 
 import Control.Parallel (par)
@@ -220,9 +220,14 @@ isThinned piled@(Pile entries _) = sum (map count (triesOf piled)) < entries
 -- | Writes an entry for each item, and hands on the draft whenever it is full. `finish` gets the last one.
 pour :: (a -> Draft -> Draft) -> (s -> Draft -> s) -> (s -> Draft -> s) -> s -> Int -> [a] -> s
 {-# INLINE pour #-}
-pour write flush finish start expected items = let !empty = begin expected in foldr step end items start empty
+pour write flush finish start expected items = pourUpTo (maxWeight expected) write flush finish start expected items
+
+-- | With drafts of about some weight.
+pourUpTo :: Int -> (a -> Draft -> Draft) -> (s -> Draft -> s) -> (s -> Draft -> s) -> s -> Int -> [a] -> s
+{-# INLINE pourUpTo #-}
+pourUpTo !limit write flush finish start expected items =
+  let !empty = begin (min limit expected) in foldr step end items start empty
   where
-    !limit = maxWeight expected
     end = oneShot (\ !state -> oneShot (\ !draft -> finish state draft))
     {-# INLINE step #-}
     step item next = oneShot $ \ !state -> oneShot $ \ !draft ->

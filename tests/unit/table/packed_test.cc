@@ -47,7 +47,7 @@ TEST(Packed, HasItsHashesAndNotTheirNeighbours) {
     for (const Word hash : hashes) {
       for (const Word near : {hash, hash + 1, hash - 1, hash ^ Word{1} << 47, hash ^ Word{1} << 57}) {
         if (!set.extent().covers({near, near})) continue;
-        ASSERT_EQ(set.contains(near), std::ranges::binary_search(hashes, near)) << near;
+        ASSERT_EQ(set.has(set.bucket_of(near), near), std::ranges::binary_search(hashes, near)) << near;
       }
     }
   });
