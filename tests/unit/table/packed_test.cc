@@ -80,8 +80,9 @@ TEST(Packed, TakesThreeBitsAndAHalfMoreThanTheGapsBetweenItsHashes) {
 }
 
 TEST(Packed, IsSubtractedAsItsHashesAre) {
-  for (uint64_t seed = 0; seed < 20; ++seed) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
     Samples samples = random_samples(seed, 3000);
+    if (seed >= 20) samples.resize(200);  // So few are looked up, and more are merged with the other.
     const Block block = block_of(samples);
     const std::vector<Word> hashes = rising_hashes(seed % 4, 3000, 1);
     std::erase_if(samples, [&](const Sample& sample) {
