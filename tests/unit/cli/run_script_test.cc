@@ -16,7 +16,7 @@ TEST(RunScript, TakesFromTheStoreOnlyTheDataThatWouldPassTheLimitOnInput) {
     data.set_version(7);
     data.set_size_bytes(bytes);
   }
-  EXPECT_THAT(run_script(Hash(), job, {.input = "input", .main = "Main.hs", .data = {"a", "b", "c"}}),
+  EXPECT_THAT(run_script(Hash(), job, {.input = "input", .main = "Main.hs", .data = {"a", "b", "c"}}, 0),
               testing::HasSubstr(R"(run --file-as ./a "$here"/a --data ./b=7 --file-as ./c "$here"/c "$@")"));
 }
 
