@@ -115,6 +115,11 @@ std::string explain_idleness(double moving, std::string_view noun, const std::st
                      where);
 }
 
+// Then its sparks, if it has any, say little of where the time went.
+bool is_mostly_tables(const store::Stats& stats) {
+  return counter(stats, "table_shards_lent") > static_cast<double>(stats.sparks_created());
+}
+
 // `idle` is the part of the capacity in which there was nothing of the job to evaluate.
 std::vector<std::string> explain_idle_part(const wire::Tally& total, const store::Stats& root,
                                            const Capacity& capacity, double idle,
@@ -122,7 +127,13 @@ std::vector<std::string> explain_idle_part(const wire::Tally& total, const store
   const store::Stats& stats = total.stats();
   const std::string_view noun = capacity.noun;
   const Idleness idleness = blame_idleness(total, capacity.threads);
-  if (stats.sparks_created() == 0) {
+  if (is_mostly_tables(stats) && idleness.stretch_seconds < 3 * kNotable * stats.run_seconds()) {
+    return {fmt::format(
+        "{}s waited {:.0f}% of the time for a table's rounds, each of which ends with the slowest "
+        "node or link. The rounds sent {:.0f} MB",
+        noun, 100 * idle, counter(stats, "table_bytes_sent") / 1e6)};
+  }
+  if (stats.sparks_created() == 0 && !is_mostly_tables(stats)) {
     return {
         fmt::format("the program ran on one {}{}. It made no sparks, or only of values already evaluated, "
                     "as `rseq` does on a list or a pair: `rdeepseq` evaluates what is inside",
@@ -139,7 +150,7 @@ std::vector<std::string> explain_idle_part(const wire::Tally& total, const store
   }
   const std::string meanwhile =
       chief_function(fmt::format(", while the busy {}s ran", noun), idleness.in_all, executable);
-  if (stats.sparks_created() < kEnoughSparksPerThread * capacity.threads) {
+  if (stats.sparks_created() < kEnoughSparksPerThread * capacity.threads && !is_mostly_tables(stats)) {
     return {fmt::format("too few sparks: {} for {} {}s. The rest stood idle{}", stats.sparks_created(),
                         capacity.threads, noun, meanwhile)};
   }
@@ -231,8 +242,8 @@ std::vector<std::string> explain_speedup(const wire::Tally& total, const store::
   }
   // The notes so far are then its symptoms.
   if (capacity.threads > 1 && stats.sparks_created() >= kEnoughSparksPerThread * capacity.threads &&
-      counter(stats, "rounds_of_shards") < kLeastRounds && has_large_results(stats, root) &&
-      (used < kGoodEfficiency || !notes.empty())) {
+      !is_mostly_tables(stats) && counter(stats, "rounds_of_shards") < kLeastRounds &&
+      has_large_results(stats, root) && (used < kGoodEfficiency || !notes.empty())) {
     notes.insert(notes.begin(),
                  "the sparks' results are too large: moving, keeping and combining them costs more than "
                  "making them. Reduce each inside its spark, such as to a count or the best few");

@@ -28,6 +28,23 @@ TEST(Diagnosis, ARetreatDoesNotHideASequentialStretch) {
               ElementsAre(StartsWith("spreading did not pay"), StartsWith("a sequential stretch")));
 }
 
+TEST(Diagnosis, ATablesWaitsAreNotBlamedOnSparks) {
+  for (const uint64_t sparks : {0, 10, 400}) {
+    wire::Tally tally;
+    store::Stats& stats = *tally.mutable_stats();
+    stats.set_run_seconds(10);
+    stats.set_cpu_seconds(20);
+    stats.set_sparks_created(sparks);
+    stats.set_peak_live_bytes(1'000'000'000);
+    for (const char* name : {"threads", "nodes_with_code", "results_sampled", "results_sampled_large"})
+      (*stats.mutable_more())[name] = 8;
+    (*stats.mutable_more())["work_seconds"] = 20;
+    (*stats.mutable_more())["table_shards_lent"] = 1000;
+    EXPECT_THAT(explain_speedup(tally, stats, 8, {}),
+                ElementsAre(StartsWith("nodes waited 75% of the time for a table's rounds")));
+  }
+}
+
 TEST(Diagnosis, RepeatedWorkIsBlamedOnATableOnlyIfSomethingWasKept) {
   wire::Tally tally;
   store::Stats& stats = *tally.mutable_stats();
