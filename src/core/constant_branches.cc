@@ -6,9 +6,15 @@
 // if j uses nothing of f's, and may loop. Floating cannot see this, since only strictness makes such a join
 // point. The branch must give f's own result, which no effect of the library can depend on. That must be a
 // number or the like, so that no list is kept.
+//
+// Of any other branch that only passes constants to a join point or a loop, the start is computed once, up to
+// where only numbers are live: see closed_start.h. So a search is shared though its result goes into a text.
 
+#include <array>
 #include <optional>
 
+#include "core/closed_start.h"
+#include "core/dependencies.h"
 #include "core/long_work.h"
 #include "core/origins.h"
 #include "core/passes.h"
@@ -35,10 +41,12 @@ class BranchFloater {
 
   bool run() {
     for (const auto& [var, value] : std::vector(program_.globals)) {
-      if (var->is_library || var == program_.entry || value->kind != Kind::Lam) continue;
+      if (value->kind != Kind::Lam || (var->is_library && var != program_.entry)) continue;
       function_ = {var, value};
       room_ = kMostCopiedSize;
-      if (code_size(value, kMostCopiedSize) <= kMostCopiedSize) visit_tail(value->body);
+      if (var != program_.entry && code_size(value, kMostCopiedSize) <= kMostCopiedSize)
+        visit_tail(value->body);
+      share_starts(value->body, var != program_.entry);
     }
     program_.globals.insert(program_.globals.end(), constants_.begin(), constants_.end());
     return !constants_.empty();
@@ -67,6 +75,81 @@ class BranchFloater {
       for (const Binding& binding : let->bindings) closed_[binding.var] = let;
     }
     visit_tail(let->body);
+  }
+
+  // A join point is in scope here only after its own body, as above.
+  void share_starts(Expr*& expr, bool is_repeated) {
+    if (is_repeated && expr->kind == Kind::LetRec && share_start(expr)) return;
+    for (auto& [var, value] : expr->bindings) {
+      share_starts(value, is_repeated || (value->kind == Kind::Lam &&
+                                          (!var->usage.is_join || var->usage.is_loop_breaker)));
+    }
+    for (const auto& [var, value] : expr->bindings) {
+      if (var->usage.is_join && code_size(value, room_) <= room_) joins_[var] = expr;
+    }
+    if (expr->body != nullptr) share_starts(expr->body, is_repeated);
+    for (Alt& alt : expr->alts) {
+      if (!is_repeated || expr->alts.size() == 1 || alt.body->kind == Kind::LetRec || !share_start(alt.body))
+        share_starts(alt.body, is_repeated);
+    }
+  }
+
+  // The branch with the join point that it passes constants to, or null.
+  const Expr* with_join(Expr* branch) {
+    constexpr size_t kMostBranchSize = 100;
+    if (branch->kind == Kind::LetRec && branch->body->kind == Kind::App)
+      return std::ranges::all_of(branch->body->args, [](const Expr* arg) { return arg->kind != Kind::Var; })
+                 ? branch
+                 : nullptr;
+    if (code_size(branch, kMostBranchSize) > kMostBranchSize) return nullptr;
+    const std::vector<Var*> free = free_variables(branch);
+    if (free.size() != 1 || joins_[free[0]] == nullptr) return nullptr;
+    return program_.let_rec(joins_[free[0]]->bindings, branch);
+  }
+
+  bool share_start(Expr*& branch) {
+    const Expr* whole = with_join(branch);
+    if (whole == nullptr) return false;
+    const size_t size = code_size(whole, room_);
+    if (size > room_ || !has_loop(whole)) return false;
+    std::optional<ClosedStart> parts = cut_closed_start(program_, clone(program_, whole));
+    if (!parts || !has_loop(parts->start) || may_write(parts->start)) return false;
+    room_ -= size;
+    Var* constant = program_.new_part(function_.var, ".branch");
+    constants_.push_back({constant, parts->start});
+    branch = program_.case_of(program_.ref(constant), program_.new_var("_"), std::move(parts->exits));
+    return true;
+  }
+
+  // An action that is given the first token has no variable to show that it must run each time.
+  bool may_write(const Expr* start) {
+    constexpr std::array kWrites{Primitive::PutChar, Primitive::PutAscii, Primitive::PutBytes,
+                                 Primitive::WriteLog, Primitive::Exit};
+    const auto writes = [&](const Expr* expr) {
+      bool found = false;
+      for_each_node(expr, [&](const Expr* node) {
+        found = found || (node->kind == Kind::Var && writes_[node->var]) ||
+                (node->kind == Kind::Prim && std::ranges::count(kWrites, node->primitive) > 0);
+      });
+      return found;
+    };
+    if (!std::exchange(knows_writes_, true)) {
+      for (const BindingGroup& group : dependency_groups(program_.globals)) {
+        const bool any = std::ranges::any_of(group.bindings, writes, &Binding::value);
+        for (const Binding& binding : group.bindings) writes_[binding.var] = any;
+      }
+    }
+    return writes(start);
+  }
+
+  // Paths that fail do not count.
+  bool has_loop(const Expr* expr) {
+    if (expr->kind == Kind::Case && expr->alts.empty()) return false;
+    const Var* callee = expr->kind == Kind::App ? head_of(expr) : nullptr;
+    bool has =
+        callee != nullptr && (callee->is_global ? work_.may_loop(callee) : callee->usage.is_loop_breaker);
+    for_each_child(*expr, [&](const Expr* child) { has = has || has_loop(child); });
+    return has;
   }
 
   // The expression inside the closed lets that it needs, which share their nodes with the originals.
@@ -123,6 +206,9 @@ class BranchFloater {
   LongWork work_;
   std::optional<Origins> origins_;
   VarTable<const Expr*> closed_;  // The let of a local value that uses no locals but such values.
+  VarTable<const Expr*> joins_;   // The let of each join point that is small enough to copy.
+  VarTable<bool> writes_;
+  bool knows_writes_ = false;
   std::vector<Binding> constants_;
   Binding function_;
   size_t room_ = 0;

@@ -103,15 +103,19 @@ class Floater {
   void note_folded_lists(const Expr* expr) {
     for (const Reading& reading : fused_readings(expr)) fused_[reading.list] = reading;
     for_each_node(expr, [&](const Expr* node) {
-      if (node->kind != Kind::App || head_of(node) == nullptr || !known_[head_of(node)].folds_list) return;
-      for (const Expr* arg : node->args) {
-        if (arg->kind == Kind::Var) is_folded_[arg->var] = true;
+      const Var* reader = node->kind == Kind::App ? head_of(node) : nullptr;
+      for (size_t i = 0; reader != nullptr && i < node->args.size(); ++i) {
+        const Var* list = head_of(node->args[i]);
+        if (list == nullptr) continue;
+        is_folded_[list] |= known_[reader].folds_list;
+        is_walked_[list] |= reader->is_library ? !known_[reader].folds_list || is_walked_by_ghc(reader, i)
+                                               : reader->usage.is_loop_breaker;
       }
     });
   }
 
   // A list that is used once is not kept if it will fuse, or if making an item costs no more than reading
-  // one.
+  // one. But one that skips items is a search, which GHC makes once unless it fuses.
   bool is_better_remade(const Var* var, const Expr* value) {
     if (var->usage.count != 1 || var->usage.is_repeated) return false;
     if (plain_.is_plain(var, value, PlainLists::Reader::Any)) return true;
@@ -121,6 +125,7 @@ class Floater {
       left_to_fuse_.push_back(var);
       return true;
     }
+    if (is_walked_[var] && sifts_small_items(value, work_)) return false;
     bool has_costly_items = false;
     for_each_node(value, [&](const Expr* node) {
       if (node->kind != Kind::Var) return;
@@ -315,6 +320,7 @@ class Floater {
   VarTable<Known> known_;
   VarTable<bool> is_number_;
   VarTable<bool> is_folded_;
+  VarTable<bool> is_walked_;  // Under GHC, by a function that needs its cells.
   VarTable<Reading> fused_;
   VarTable<bool> feeds_invariant_;
   std::vector<const Var*> left_to_fuse_;

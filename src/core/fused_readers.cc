@@ -73,4 +73,59 @@ std::vector<Reading> fused_readings(const Expr* expr) {
   return readings;
 }
 
+bool is_walked_by_ghc(const Var* reader, size_t position) {
+  const auto is = [&](std::initializer_list<std::string_view> names) {
+    return std::ranges::count(names, std::string_view(reader->name).substr(0, reader->name.find('@'))) > 0;
+  };
+  if (is({"Lazuli.List.zip", "Lazuli.List.zip3"})) return position >= 1;
+  if (is({"Lazuli.List.zipWith", "Lazuli.List.zipWith3"})) return position >= 2;
+  return is({"Data.Foldable.maximumBy", "Data.Foldable.minimumBy", "Data.List.elemIndex",
+             "Data.List.elemIndices", "Data.List.findIndex", "Data.List.findIndices", "Lazuli.List.dropWhile",
+             "Lazuli.List.dropWhileFusing", "Lazuli.List.++", "Data.List.\\\\", "Data.List.nub",
+             "Data.List.nubBy", "Data.Foldable.Foldable.[].foldl1"});
+}
+
+bool sifts_small_items(const Expr* list, LongWork& work) {
+  const auto sifts = [](const Var* var) { return is_library_name(var, "Lazuli.List.filter"); };
+  const auto reads = [&](const Var* var) {
+    return var != nullptr && (sifts(var) || var->role == Role::Foldr);
+  };
+  const auto result_of = [](const Expr* expr) {
+    while (is_let(expr)) expr = expr->body;
+    return expr;
+  };
+  Definitions locals;
+  std::vector<const Expr*> spines{result_of(list)};  // The calls that make the list and its sources.
+  const Var* cons = nullptr;
+  bool skips = false;
+  bool is_small = true;
+  for_each_node(list, [&](const Expr* node) {
+    for (const auto& [var, value] : node->bindings) locals[var] = value;
+  });
+  const auto value_of = [&](const Expr* atom) {
+    const auto found = locals.find(head_of(atom));
+    return found != locals.end() ? result_of(found->second) : atom;
+  };
+  if (head_of(spines[0]) != nullptr && head_of(spines[0])->role == Role::Build && !spines[0]->args.empty()) {
+    if (const Expr* maker = value_of(spines[0]->args[0]); maker->kind == Kind::Lam) cons = maker->params[0];
+  }
+  for_each_node(list, [&](const Expr* node) {
+    if (node->kind == Kind::App && reads(head_of(node))) spines.push_back(value_of(node->args.back()));
+    if (node->kind != Kind::Lam || node->params.size() != 2) return;
+    for_each_node(node->body, [&](const Expr* inner) {
+      for (const Alt& alt : inner->alts) skips |= is_var(alt.body, node->params[1]);
+    });
+  });
+  for_each_node(list, [&](const Expr* node) {
+    const Var* head = node->kind == Kind::App ? head_of(node) : nullptr;
+    skips |= sifts(head);
+    if (node->kind != Kind::App || (head != nullptr && (head == cons || head->role == Role::Foldr))) return;
+    const bool is_spine = head != nullptr && std::ranges::count(spines, node) > 0 &&
+                          (sifts(head) || (node == spines[0] && cons != nullptr) ||
+                           (head->is_library && head->name.starts_with("Lazuli.Enum.")));
+    is_small = is_small && (is_spine || (head != nullptr && head->is_global && !work.may_loop(node)));
+  });
+  return skips && is_small;
+}
+
 }  // namespace lazuli::core

@@ -197,3 +197,49 @@ main = do
   print (length (divisors (n + 1)))
   sum [length [d | d <- divisors n, d > i] | i <- [1 .. 100000]] `seq` traceIO "work"
 """) == 1
+
+
+# Made in each turn, each search below would take 10^12 steps in all.
+@pytest.mark.parametrize("source", ["filter (\\d -> n `rem` d == 0) [1 .. n]", "[d | d <- [1 .. n], n `rem` d == 0]"])
+def test_a_filtered_range_is_searched_once_for_a_reader_that_ghc_does_not_fuse(tmp_path, source):
+    readers = ["length (zip [i ..] XS)", "length (drop i XS)", "maximumBy (comparing (`rem` i)) XS",
+               "length . dropWhile (< i) $ XS", "length (XS ++ [i])", "length (XS \\\\ [i])", "walk i XS"]
+    sums = ", ".join(f"sum [{reader.replace('XS', f'({source})')} | i <- [1 .. 200000]]" for reader in readers)
+    assert times_traced(tmp_path, Main=f"""
+import Data.List
+import Data.Ord
+import Debug.Trace
+walk :: Int -> [Int] -> Int
+walk i xs = case xs of {{ [] -> i; x : rest -> walk (i + x) rest }}
+main = do
+  n <- (\\text -> 1000003 * length text) <$> getContents
+  sum [{sums}] `seq` traceIO "work"
+""") == 1
+
+
+@pytest.mark.parametrize("text", [
+    'maybe "none" show (find wanted (range m))',
+    '"count " ++ show (length (filter wanted (range m))) ++ " for " ++ show m',
+    'if any wanted (range m) then "yes" else "none for " ++ show m',
+    "show (m, sum [k | k <- [1 .. if odd m then 4000000 else 5000000], wanted k])",
+])
+def test_the_search_of_a_chosen_range_is_made_once_though_its_result_goes_into_a_text(tmp_path, text):
+    assert times_traced(tmp_path, Main=f"""
+import Data.List
+import Debug.Trace
+describe :: Int -> String
+describe m = {text}
+  where
+    wanted :: Int -> Bool
+    wanted k = k * k `rem` 3999971 == 4 && k > 9
+    range e = if odd e then [1 .. 4000000] else [1 .. 5000000 :: Int]
+main = getContents >>= \\text -> length (concatMap describe [1 .. 50000 * length text]) `seq` traceIO "work"
+""") == 1
+
+
+def test_an_action_that_uses_no_variable_still_runs_in_each_turn(tmp_path):
+    assert times_traced(tmp_path, Main="""
+import Control.Monad
+import Debug.Trace
+main = getContents >>= mapM_ (\\c -> when (c > '2') (replicateM_ (if c > '4' then 3 else 2) (traceIO "work")))
+""") == 7
