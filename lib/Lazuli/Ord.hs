@@ -30,12 +30,9 @@ class Eq a => Ord a where
   {-# INLINE ranked #-}
   ranked none _ = none
   steer a b equal next = case compare a b of
+    LT -> next 0 1
+    GT -> next 1 0
     EQ -> equal
-    unequal -> onward unequal
-    where
-      -- Both ways meet here, so that the last test of 'compare' needs no branch.
-      {-# NOINLINE onward #-}
-      onward order = next (constructorIndex order) 1
   compare a b
     | a == b = EQ
     | a <= b = LT
@@ -58,8 +55,8 @@ thenCompare GT _ = GT
 compareByTests :: Ord a => a -> a -> Ordering
 {-# INLINE compareByTests #-}
 compareByTests a b
-  | a == b = EQ
   | a < b = LT
+  | a == b = EQ
   | otherwise = GT
 
 -- | Goes left if the first number is the smaller. A branch here would be mispredicted half the time.

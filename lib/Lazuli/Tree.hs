@@ -48,15 +48,10 @@ change :: Ord k => k -> Maybe a -> (k -> a -> Maybe a) -> Map k a -> Map k a
 {-# INLINE change #-}
 change !key fresh revise tree = go tree
   where
-    go (Node n k x left right) =
-      steer key k (maybe (append left right) (\new -> Node n k new left right) (revise k x)) $ \a b ->
-        turn a b left right $ \ !side -> turn a b right left $ \other ->
-          let !otherSize = n - 1 - size side
-              !new = go side
-           in turn a b new other $ \l -> turn a b other new $ \r ->
-                if size new `outweighs` otherSize || otherSize `outweighs` size new
-                  then balance k x l r
-                  else Node (size new + otherSize + 1) k x l r
+    go (Node n k x left right) = case compare key k of
+      LT -> reviseLeft go n k x left right
+      GT -> reviseRight go n k x left right
+      EQ -> maybe (append left right) (\new -> Node n k new left right) (revise k x)
     go Tip = maybe Tip (singleton key) fresh
 
 delete :: Ord k => k -> Map k a -> Map k a
