@@ -6,7 +6,7 @@
 -- inconsistent ordering gives the same result under both. Unlike nested lazy merges it updates no thunks between
 -- the levels, and so the collector never copies the intermediate lists.
 --
--- A short list whose keys are machine words is sorted at once, by counting. Nothing can tell, since the first
+-- A short list whose keys are machine words is sorted at once, by insertion. Nothing can tell, since the first
 -- element of two or more depends on every key.
 module Lazuli.Sort (sort, sortBy, sortOn) where
 
@@ -26,10 +26,10 @@ sortOn key xs = ranked general (\rank -> ifShort (sortShort (\x -> rank (key x))
   where
     general = map (\(Keyed _ x) -> x) (sortKeyed (map (\x -> Keyed (key x) x) xs))
 
--- | The function is given the length of a list of 2 to 128 elements.
+-- | The function is given the length of a list of 2 to 64 elements.
 ifShort :: (Int -> r) -> r -> [a] -> r
 {-# INLINE ifShort #-}
-ifShort short other xs = let count = lengthBelow 129 xs in if count > 1 then short count else other
+ifShort short other xs = let count = lengthBelow 65 xs in if count > 1 then short count else other
 
 -- | Or else 0.
 lengthBelow :: Int -> [a] -> Int
@@ -41,39 +41,22 @@ lengthBelow limit = go 0
 
 sortShort :: (a -> Int) -> [a] -> Int -> [a]
 {-# INLINE sortShort #-}
-sortShort rank list count = let !keys = blankKeys count; !items = newItems count noWinner in gather 0 keys items list
+sortShort rank list count = let !keys = newBytes (8 * count); !items = newItems count noWinner in gather 0 keys items list
   where
-    gather !at !keys !items (x : rest) =
-      let !keys' = write64 keys at (rank x); !items' = writeItem items at x in gather (at + 1) keys' items' rest
-    gather _ keys items [] = arranged keys items
+    gather !at !keys !items (x : rest) = sink at keys items
+      where
+        sink !place !ks !xs
+          | place > 0, !before <- index64 ks (place - 1), before > key, Box y <- readItem xs (place - 1) =
+              let !ks' = write64 ks place before; !xs' = writeItem xs place y in sink (place - 1) ks' xs'
+          | otherwise = let !ks' = write64 ks place key; !xs' = writeItem xs place x in gather (at + 1) ks' xs' rest
+        !key = rank x
+    gather at _ items [] = listOf at items []
 
--- | Whole rounds of a vector loop. The spare keys at the end are below no other.
-blankKeys :: Int -> Bytes
-{-# NOINLINE blankKeys #-}
-blankKeys count = let !keys = newBytes (8 * room) in fill (room - 8) keys
-  where
-    room = andInt (count + 7) (-8)
-    fill !at !keys = if at == room then keys else fill (at + 1) $! write64 keys at maxBound
-
--- | An item's place is the number of keys below its own, and of equal ones before it. Nothing here is mispredicted.
-arranged :: Bytes -> Items a -> [a]
-{-# NOINLINE arranged #-}
-arranged !keys !items = let !blank = newBytes (2 * count) in place 0 blank
-  where
-    !count = itemCount items
-    !room = shiftRightUnsigned (bytesLength keys) 3
-    -- The table has the item for each place, and then the number of items so far that have so many below them.
-    place !at !table
-      | at == count = listOf count table []
-      | otherwise =
-          let !first = below (index64 keys at) 0 0
-              !ties = indexByte table (count + first)
-              !counted = writeByte table (count + first) (ties + 1)
-           in place (at + 1) $! writeByte counted (first + ties) at
-    below !key !at !total = if at < room then below key (at + 1) (total + fromEnum (index64 keys at < key)) else total
-    listOf 0 !_ rest = rest
-    listOf left table rest = case readItem items (indexByte table (left - 1)) of
-      Box x -> listOf (left - 1) table (x : rest)
+-- | Puts so many items before a list.
+listOf :: Int -> Items a -> [a] -> [a]
+{-# NOINLINE listOf #-}
+listOf 0 !_ rest = rest
+listOf count items rest = case readItem items (count - 1) of Box x -> listOf (count - 1) items (x : rest)
 
 sortKeyed :: Ord k => [Keyed k a] -> [Keyed k a]
 sortKeyed xs = sortBy (\(Keyed a _) (Keyed b _) -> compare a b) xs
