@@ -142,14 +142,19 @@ class BranchFloater {
     return writes(start);
   }
 
-  // Paths that fail do not count.
+  // Thunks, and paths that fail, do not count.
   bool has_loop(const Expr* expr) {
     if (expr->kind == Kind::Case && expr->alts.empty()) return false;
     const Var* callee = expr->kind == Kind::App ? head_of(expr) : nullptr;
-    bool has =
-        callee != nullptr && (callee->is_global ? work_.may_loop(callee) : callee->usage.is_loop_breaker);
-    for_each_child(*expr, [&](const Expr* child) { has = has || has_loop(child); });
-    return has;
+    const auto calls_itself = [](const Binding& binding) {
+      return std::ranges::count(free_variables(binding.value), binding.var) > 0;
+    };
+    bool has = (callee != nullptr && callee->is_global && work_.may_loop(callee)) ||
+               (expr->kind == Kind::LetRec && std::ranges::any_of(expr->bindings, calls_itself));
+    for (const auto& [var, value] : expr->bindings)
+      has = has || (value->kind == Kind::Lam && has_loop(value));
+    for (const Alt& alt : expr->alts) has = has || has_loop(alt.body);
+    return has || (expr->body != nullptr && has_loop(expr->body));
   }
 
   // The expression inside the closed lets that it needs, which share their nodes with the originals.

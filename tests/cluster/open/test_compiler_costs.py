@@ -67,3 +67,28 @@ main = do
 """)
     done = subprocess.run([LAZULI, "eval", "--memory", "64M", source], input=b"", capture_output=True, timeout=120)
     assert done.stdout == b"6000000\n" * 2
+
+
+def assert_ends_soon(source):
+    """Made in each turn, the search would take 10^12 steps."""
+    done = subprocess.run(["prlimit", "--cpu=5", LAZULI, "eval", source], input=b"", capture_output=True, timeout=120)
+    assert done.returncode == 0
+
+
+@known_bug("only numbers are kept of a shared start")
+def test_the_search_of_a_chosen_range_that_gives_a_list_is_made_once(program):
+    assert_ends_soon(program("""
+describe :: Int -> String
+describe m = unwords (map show (filter (\\\\k -> k * k `rem` 3999971 == 4) range))
+  where range = if odd m then [1 .. 4000000] else [1 .. 5000000 :: Int]
+main = getContents >>= \\\\text -> print (length (concatMap describe [length text .. 250000]))
+"""))
+
+
+@known_bug("the list fuses with its reader, which GHC's does not")
+def test_a_filtered_range_that_concat_map_reads_is_searched_once(program):
+    assert_ends_soon(program("""
+main = do
+  n <- (\\\\text -> 5000015 + length text) <$> getContents
+  print (sum [length (concatMap (\\\\x -> [x, i]) (filter (\\\\d -> n `rem` d == 0) [1 .. n])) | i <- [1 .. 200000]])
+"""))
