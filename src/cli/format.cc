@@ -249,6 +249,7 @@ Json status_json(const store::JobStatus& status) {
             {"best_cost", search.has_best_cost() ? Json(search.best_cost()) : Json()},
             {"lower_bound", search.has_lower_bound() ? Json(search.lower_bound()) : Json()},
             {"best", search.has_best() ? Json(search.best()) : Json()},
+            {"found", status.stats().has_found() ? Json(status.stats().found()) : Json()},
             {"snapshot_age_seconds",
              progress.has_snapshot_age_seconds() ? Json(progress.snapshot_age_seconds()) : Json()},
             {"live_bytes", progress.held_bytes()}}},
@@ -272,6 +273,7 @@ Table facts_table(const store::JobStatus& status) {
   if (store::is_finished(status.state()) && status.stats().has_search())
     rows.push_back({"search", costs_of(search)});
   if (search.has_best()) rows.push_back({"best", search.best()});
+  if (status.stats().has_found()) rows.push_back({"found", status.stats().found()});
   if (!status.root().empty()) rows.push_back({"root", status.root()});
   if (!status.error().empty()) rows.push_back({"error", status.error()});
   for (const store::ModuleVersion& module : status.pinned()) {

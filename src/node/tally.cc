@@ -64,6 +64,7 @@ void add_to(store::Stats& total, const store::Stats& part) {
   total.set_duplicate_evaluations(total.duplicate_evaluations() + part.duplicate_evaluations());
   if (!part.log().empty()) worker::JobLog::shorten(total.mutable_log()->append(part.log()));
   if (part.has_search() && !total.has_search()) *total.mutable_search() = part.search();
+  if (part.has_found() && !total.has_found()) total.set_found(part.found());
   for (const std::string& note : part.notes()) {
     if (total.notes_size() < worker::kMaxNotes) total.add_notes(note);
   }
