@@ -2,6 +2,7 @@
 // the runtime, and keeps no tree.
 //
 //     lazuli run bench/workloads/bigheap/Main.hs -- ARGS | bigheap_check ARGS
+//     lazuli run bench/workloads/bigheap/Uneven.hs -- ARGS | bigheap_check uneven ARGS
 //
 // Each round's mask and threshold follow from the figures before it. Taking those from the claimed output
 // lets one walk compute every round. The first wrong figure is computed from right ones, so it is always
@@ -81,17 +82,22 @@ struct Figures {
   std::vector<Round> rounds;
 };
 
+enum class Mode : uint8_t { kGrown, kFrontier, kUneven };
+
+// In Uneven.hs, the subtrees of level 6 have the keys from this one on.
+constexpr uint64_t kFirstKey = 64;
+
 struct Subtree {
   uint64_t size;  // In nodes, or in levels if the tree is complete.
   uint64_t seed;
   uint64_t parent;
   int depth;
+  uint64_t key = 1;
 };
 
 class Walker {
  public:
-  Walker(bool is_complete, std::vector<Round> claims)
-      : is_complete_(is_complete), claims_(std::move(claims)) {
+  Walker(Mode mode, std::vector<Round> claims) : mode_(mode), claims_(std::move(claims)) {
     uint64_t mask = 0;
     for (const Round& claim : claims_) {
       masks_.push_back(differences_of(mask));
@@ -105,11 +111,18 @@ class Walker {
     if (tree.size == 0) return;
     if (deferred != nullptr && tree.depth == kSplitDepth) return deferred->push_back(tree);
     const uint64_t sequence = mutate(tree.seed, tree.parent);
-    visit(sequence, tree.depth);
+    ++figures_.nodes;
+    figures_.height = std::max(figures_.height, tree.depth + 1);
+    const bool is_top = tree.key < kFirstKey;
+    const uint64_t variants = mode_ != Mode::kUneven || is_top ? 1 : 1 + 16 / (1 + (37 * tree.key + 11) % 64);
+    for (uint64_t variant = 0; variant < variants; ++variant) visit(sequence ^ variant);
+    const bool is_complete = mode_ != Mode::kGrown;
     const uint64_t rest = tree.size - 1;
-    const uint64_t left = is_complete_ ? rest : rest * (256 + (tree.seed >> 55)) / 1024;
-    walk({left, mix(tree.seed + 1), sequence, tree.depth + 1}, deferred);
-    walk({is_complete_ ? rest : rest - left, mix(tree.seed + 2), sequence, tree.depth + 1}, deferred);
+    const uint64_t left = is_complete ? rest : rest * (256 + (tree.seed >> 55)) / 1024;
+    walk({left, mix(tree.seed + 1), sequence, tree.depth + 1, is_top ? 2 * tree.key : tree.key}, deferred);
+    walk({is_complete ? rest : rest - left, mix(tree.seed + 2), sequence, tree.depth + 1,
+          is_top ? 2 * tree.key + 1 : tree.key},
+         deferred);
   }
 
   void add(const Walker& other) {
@@ -121,9 +134,7 @@ class Walker {
   [[nodiscard]] const Figures& figures() const { return figures_; }
 
  private:
-  void visit(uint64_t sequence, int depth) {
-    ++figures_.nodes;
-    figures_.height = std::max(figures_.height, depth + 1);
+  void visit(uint64_t sequence) {
     const Differences differences = differences_of(sequence);
     for (size_t i = 0; i < claims_.size(); ++i) {
       const int64_t masked = energy(differences, masks_[i]);
@@ -133,7 +144,7 @@ class Walker {
     }
   }
 
-  bool is_complete_;
+  Mode mode_;
   std::vector<Round> claims_;
   std::vector<Differences> masks_;
   Figures figures_;
@@ -173,11 +184,12 @@ std::vector<Round> read_claims(const std::string& output, size_t count) {
   return claims;
 }
 
-std::string render(const Figures& figures, bool is_complete) {
+std::string render(const Figures& figures, Mode mode) {
   constexpr std::string_view kShape = "Shape {{nodes = {}, height = {}}}\n";
   // Without its last level, a complete tree has half its nodes, rounded down.
-  std::string out = is_complete ? fmt::format(kShape, figures.nodes / 2, figures.height - 1) : "";
-  out += fmt::format(kShape, figures.nodes, figures.height);
+  std::string out = mode == Mode::kFrontier ? fmt::format(kShape, figures.nodes / 2, figures.height - 1) : "";
+  out += mode == Mode::kUneven ? fmt::format("{}\n", figures.nodes)
+                               : fmt::format(kShape, figures.nodes, figures.height);
   for (const Round& round : figures.rounds) {
     out += fmt::format("Best {{lowest = {}, winner = {}}}\n", round.lowest, round.winner);
     out += fmt::format("Rivals {{rivals = {}, totalDistance = {}}}\n", round.rivals, round.distance);
@@ -189,15 +201,18 @@ std::string render(const Figures& figures, bool is_complete) {
 
 int main(int argc, char** argv) try {
   std::vector<std::string> arguments(argv + 1, argv + argc);
-  const bool is_complete = std::erase(arguments, "frontier") > 0;
+  const Mode mode = std::erase(arguments, "frontier") > 0 ? Mode::kFrontier
+                    : std::erase(arguments, "uneven") > 0 ? Mode::kUneven
+                                                          : Mode::kGrown;
   if (arguments.size() == 3) arguments.emplace_back("1");
-  if (arguments.size() != 4) throw std::invalid_argument("[frontier] SIZE DEPTH SEED [ROUNDS] < OUTPUT");
+  if (arguments.size() != 4)
+    throw std::invalid_argument("[frontier|uneven] SIZE DEPTH SEED [ROUNDS] < OUTPUT");
 
   const std::string claimed(std::istreambuf_iterator<char>(std::cin), {});
-  const Walker blank(is_complete, read_claims(claimed, std::stoull(arguments[3])));
+  const Walker blank(mode, read_claims(claimed, std::stoull(arguments[3])));
   const uint64_t seed = mix(std::stoull(arguments[2]));
   const std::string computed =
-      render(walk_in_parallel(blank, {std::stoull(arguments[0]), seed, mix(seed), 0}), is_complete);
+      render(walk_in_parallel(blank, {std::stoull(arguments[0]), seed, mix(seed), 0}), mode);
   if (computed == claimed) {
     std::cout << "right\n";
     return 0;
