@@ -101,7 +101,8 @@ void Placeholders::let_go_of_unreached(const heap::Collector& collector) {
     if (!collector.survives(remote)) {
       Placeholder* record = &records_[id];
       if (record->role == Placeholder::Role::Spark && record->is_asked()) ++counters_.loans_cancelled;
-      if (record->role == Placeholder::Role::Loan && record->carrier != 0)
+      // One that was only lent on is dropped as soon as its first lender finds a shorter way.
+      if (record->role == Placeholder::Role::Loan && record->carrier != 0 && record->address.origin == kSelf)
         dropped_loans_.insert(record->code);
       if (record->is_demanded()) lapsed_.push_back(id);
       let_go(*record);
