@@ -14,6 +14,7 @@
 #include "graph/collection/collection.h"
 #include "graph/hints/copies/overruns.h"
 #include "graph/hints/memo/entry_claims.h"
+#include "graph/hints/placement/gifts.h"
 #include "graph/hints/placement/placement.h"
 #include "graph/hints/reading/own_results.h"
 #include "graph/names/compression.h"
@@ -93,6 +94,7 @@ struct GlobalHeap::Parts {
   Collection& collection = add<Collection>(tables, regions, copying.thunks, reruns, dropped_inputs, census);
   Deposits& deposits = add<Deposits>(tables, fetcher);
   Hands& hands = add<Hands>(tables);
+  Gifts& gifts = add<Gifts>(tables, regions, copying, packer, unpacker, fetcher, census);
   absl::flat_hash_map<uint32_t, heap::Handle> constants;
   Time forget_at{};
   bool has_heard = false;
@@ -158,6 +160,8 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
       return copying.trees.on_item(in, from);
     case Item::Deposit:
       return deposits.on_item(in, from);
+    case Item::Gift:
+      return gifts.on_item(in, from);
     case Item::Region:
       return exchange.on_message(from, in.raw(in.rest().size()));
     case Item::Piece:
@@ -275,6 +279,7 @@ bool GlobalHeap::take_back(const net::Peer& borrower) {
 
 std::optional<net::Peer> GlobalHeap::place_for(Value thunk, Value sibling, const net::Peer* sender) {
   const PeerId from = sender == nullptr ? kNoPeer : parts_->tables.links.id_of(*sender);
+  parts_->gifts.redirect(thunk);
   const PeerId place = parts_->placement.place(thunk, sibling, from);
   return place == kNoPeer ? std::nullopt : std::optional(parts_->tables.links.peer(place));
 }
@@ -288,6 +293,12 @@ bool GlobalHeap::suits_share(Value thunk, Value sibling) {
 }
 
 Hands& GlobalHeap::hands() { return parts_->hands; }
+
+size_t GlobalHeap::give(Value thunk, Value sibling, const net::Peer& taker, size_t most_bytes) {
+  return parts_->gifts.give(thunk, sibling, parts_->tables.links.id_of(taker), most_bytes);
+}
+
+size_t GlobalHeap::room_for_gift() { return parts_->gifts.room_bytes(); }
 
 bool GlobalHeap::is_input(Value remote, Header spark) {
   const Placeholder* record = parts_->tables.placeholders.of(remote);
@@ -392,6 +403,7 @@ Time GlobalHeap::step(Time now) {
   if (parts.renew_lapsed_waits()) next = now;
   const uint64_t collections = parts.tables.heap.statistics().major_collections;
   parts.deposits.step();
+  parts.gifts.step();
   next = std::min(next, parts.census.step(now));
   parts.fetcher.send_held_back();
   next = std::min(next, links.flush_all(now));

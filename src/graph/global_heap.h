@@ -48,6 +48,9 @@ class GlobalHeap {
   // Whether large values move in this job, and the spark has no hand. See Note [Shares].
   bool suits_share(Value thunk, Value sibling);
   Hands& hands();
+  // As in Gifts.
+  size_t give(Value thunk, Value sibling, const net::Peer& taker, size_t most_bytes);
+  size_t room_for_gift();
 
   // Thunks with this header are sparked here, so they are left to the scheduler.
   void on_sparked(Header header);

@@ -90,6 +90,8 @@ struct Counters {
   uint64_t censuses = 0;          // That this node began.
   uint64_t census_collections = 0;
   uint64_t holds_dropped = 0;
+  uint64_t gifts = 0;  // See Note [Gifts].
+  uint64_t given_bytes = 0;
   uint64_t deposited_bytes = 0;  // As they were in the heap.
   uint64_t short_offers = 0;     // Of less room than a deposit asked for.
 };

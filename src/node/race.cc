@@ -51,6 +51,9 @@ policy::Referee::Reading Race::read(const wire::Tally& own, const wire::Tally& a
   run.lacks_memory = counter(stats, "spilled_bytes") + counter(stats, "tasks_evicted") > 0 ||
                      own.progress().crowded_bytes() > 0;
   run.has_owned_tables = counter(stats, "table_rounds") > 0;
+  if (const double wanted = counter(stats, "core_seconds_wanted"); wanted > 0)
+    run.core_share = stats.cpu_seconds() / wanted;
+  run.has_given = counter(stats, "gifts") > 0;
   return run;
 }
 

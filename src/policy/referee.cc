@@ -36,6 +36,8 @@ constexpr double kMostShareAtHome = 1.0 / 3;
 constexpr double kPatience = 0.25;
 constexpr double kNodesPerLevel = 6;
 constexpr double kPatiencePerAge = 1.0 / 32;
+// With less, waits for cores are most of what messages and round trips seem to take.
+constexpr double kLeastCoreShare = 0.5;
 // What it has gained is set against later losses, up to this part of its age.
 constexpr double kCreditPerAge = 1.0 / 2;
 // A rest lasts so many times the loss. Each further one is twice as long, up to the run's age.
@@ -93,6 +95,7 @@ std::optional<double> Referee::age_of_copy_at(const Milestone& run) const {
 
 // Idleness that moving does not explain is the program's own, and one node would have it too.
 double Referee::loss_since_last(const Reading& run) const {
+  if (run.core_share < kLeastCoreShare) return 0;
   const std::optional<double> from = age_of_copy_at(last_);
   const std::optional<double> to = age_of_copy_at(run);
   const double alone = from && to ? *to - *from : run.work - last_.work;
@@ -105,7 +108,7 @@ void Referee::judge_copy(const Reading& run) {
     if (run.lacks_memory || (any ? *any % 8 == 1 : !kRace.is_forced() && is_far_ahead(run))) on_copy_lost();
     return;
   }
-  if (copy_ == Copy::kOver || run.nodes < kLeastRacingNodes || run.lacks_memory ||
+  if (copy_ == Copy::kOver || run.nodes < kLeastRacingNodes || run.lacks_memory || run.has_given ||
       run.live_share > kMostShareToCopy)
     return;
   const bool is_in_doubt =
@@ -142,7 +145,7 @@ void Referee::judge_spreading(const Reading& run) {
   if (loss_ < -patience) retreats_ = 0;
   // The run's own data has copies on many nodes.
   const bool would_fit = has_room && (wants_copy() || run.live_share < kMostShareAtHome);
-  const bool has_lost = loss_ > patience && !run.has_owned_tables;
+  const bool has_lost = loss_ > patience && !run.has_owned_tables && !run.has_given;
   if (run.nodes == 1 || !would_fit || !kRetreat.applies(any ? *any % 2 == 1 : has_lost)) return;
   home_since_ = run.age;
   ++retreats_;

@@ -57,6 +57,9 @@ class Referee {
     double root_live_share = 0;
     bool lacks_memory = false;  // On any node.
     bool has_owned_tables = false;
+    double core_share = 1;  // Of the processor time that its threads have wanted.
+    bool has_given =
+        false;  // Its heap lives on many nodes, and a closed one's part would be fetched. See Note [Gifts].
   };
 
   // A copy starts from `main`, so it could not catch up with a run that has not.

@@ -40,8 +40,9 @@ struct Batch {
   };
   std::vector<Run> runs;
   std::vector<Value> thunks;
-  bool is_own = false;  // They were made on the node that gives them.
-  uint32_t hops = 0;    // How often in a row they have been sent to their data.
+  bool is_own = false;     // They were made on the node that gives them.
+  uint32_t hops = 0;       // How often in a row they have been sent to their data.
+  bool has_input = false;  // See Note [Gifts].
 };
 
 // How a spark that was sent to its data has come.
@@ -118,6 +119,8 @@ class Scheduler {
 
   // For the loop.
 
+  Clock& clock() { return clock_; }
+  heap::Heap& heap() { return machine_.heap(); }
   Tasks& tasks() { return tasks_; }
   Ballast& ballast() { return ballast_; }
   [[nodiscard]] const Pipelines& pipelines() const { return pipelines_; }

@@ -135,7 +135,9 @@ class Evaluation : public Work,
   void on_woken(uint64_t token) override;
   std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender) override {
     const std::optional<net::Peer> home = global_heap_.place_for(thunk, sibling, sender);
-    return home && stealing_.takes_work(*home) ? home : std::nullopt;
+    // The host of a copy keeps its part of a tree, which would cost it more to send than to walk.
+    const bool is_staying = !stealing_.is_home() && !scheduler_.ballast().is_in_rounds(thunk.header().low());
+    return home && (is_staying || stealing_.takes_work(*home)) ? home : std::nullopt;
   }
   bool is_input(Value remote, Header spark) override { return global_heap_.is_input(remote, spark); }
   void on_sparked(Header header) override { global_heap_.on_sparked(header); }

@@ -118,6 +118,8 @@ void Evaluation::count(wire::Tally& tally) {
   more("census_collections", graph.census_collections);
   more("spilled_bytes", machine_.bales().counters().baled_bytes);
   more("disk_bytes_written", machine_.bales().cellar().written_bytes());
+  more("gifts", graph.gifts);
+  more("given_bytes", graph.given_bytes);
   more("deposited_bytes", graph.deposited_bytes);
   more("short_offers", graph.short_offers);
   more("unanswered_deposits", guard_.unanswered_deposits());

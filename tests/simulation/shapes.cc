@@ -174,6 +174,13 @@ constexpr std::array kCharts{
     Line{"charts", "error 18", 8},
 };
 
+constexpr std::array kGifts{
+    Line{"gifts", "lazy 8", 8},       Line{"gifts", "shared 8", 8},    Line{"gifts", "inside 8", 8},
+    Line{"gifts", "kinds 8", 8},      Line{"gifts", "selectors 8", 8}, Line{"gifts", "knot 8", 8},
+    Line{"gifts", "state 8", 8},      Line{"gifts", "error 8", 8},     Line{"gifts", "loop 8", 8},
+    Line{"gifts", "lazy 11", 8, 160},
+};
+
 constexpr std::array kEffects{
     Line{"effects", "main 6 3000", 4},   Line{"effects", "futures 64 3000", 4},
     Line{"effects", "forks 64 3000", 4}, Line{"effects", "mixed 8 3000", 4},
@@ -211,7 +218,7 @@ constexpr std::array kGroups{
     Group{"minimise", kSearches}, Group{"streams", kStreams},     Group{"alikes", kAlikes, true},
     Group{"charts", kCharts},     Group{"memos", kMemos, true},   Group{"losses", kLosses},
     Group{"regions", kRegions},   Group{"tables", kTables, true}, Group{"idioms", kIdioms},
-    Group{"effects", kEffects},
+    Group{"effects", kEffects},   Group{"gifts", kGifts},
 };
 
 Group group_for(std::string_view text) {

@@ -77,7 +77,7 @@ struct Desk {
 // In memory that the workers share.
 struct Progress {
   std::atomic<uint64_t> next, failures, faults, repairs, restarts, stolen, kills, restarting_kills;
-  std::atomic<uint64_t> copied, findings, abandoned, resumed, regions;
+  std::atomic<uint64_t> copied, findings, abandoned, resumed, regions, gifts;
   std::atomic<uint64_t> rollbacks, shards_lent, mail_missed, spares;
   std::array<Desk, kMaxWorkers> desks;
 };
@@ -151,6 +151,7 @@ void work(const Options& options, const std::vector<Shape>& shapes, Progress& pr
     progress.mail_missed += count("table_mail_missed");
     progress.spares += count("table_spares_recalled");
     progress.regions += count("regions");
+    progress.gifts += count("gifts");
     progress.resumed += count("resumed_copies");
     if (verdict.problem.empty() && !options.is_verbose) continue;
     fmt::print("{}: {} after {:.3f} s, {} stolen, {} repairs, {} restarts, {} events, trace {:016x}. {}\n",
@@ -196,7 +197,7 @@ int run(const Options& options) {
   fmt::print("{} thunks copied, {} findings read, {} copies abandoned, {} of those resumed\n",
              progress.copied.load(), progress.findings.load(), progress.abandoned.load(),
              progress.resumed.load());
-  fmt::print("{} regions sealed\n", progress.regions.load());
+  fmt::print("{} regions sealed, {} gifts\n", progress.regions.load(), progress.gifts.load());
   fmt::print("{} shards lent, {} missed their mail, {} spares recalled\n", progress.shards_lent.load(),
              progress.mail_missed.load(), progress.spares.load());
   const Desk& slowest = *std::ranges::max_element(progress.desks, {}, &Desk::slowest_seconds);

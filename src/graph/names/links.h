@@ -33,6 +33,7 @@ enum class Item : uint8_t {
   Probe,
   Census,
   Deposit,
+  Gift,
   Tree = 12,
   Compressed,   // The rest of the message.
   Region = 15,  // Likewise. See regions/protocol.h.

@@ -14,6 +14,7 @@
 namespace lazuli::machine {
 namespace {
 
+using bale::inner;
 using bale::is_literal;
 using bale::Spot;
 using heap::kWordBytes;
@@ -53,10 +54,6 @@ bool is_lazy(Value value) {
   return is_thunk(value) ||
          std::ranges::any_of(fields_of(value).first(std::min(fields_of(value).size(), kMostFields)),
                              is_thunk);
-}
-
-uint64_t inner(size_t field_offset, size_t offset) {
-  return bale::kInner + (offset - field_offset) * kWordBytes;
 }
 
 Spot spot_in(uint64_t trail) {

@@ -95,6 +95,11 @@ std::optional<Value> Bales::open(Value spilled) {
   Cellar::Lot* lot = cellar_.find(body);
   if (lot == nullptr && !body.is_evaluated() && !is_failure(body)) return body;
 
+  if (body.kind() == Kind::Array) {
+    for (const Value entry : std::exchange(bale.entries, {}))
+      machine_.resolve(entry, body.pointer(spot_of(entry).offset_words()));
+    return std::nullopt;
+  }
   std::string read(lot != nullptr ? lot->bytes() : 0, '\0');
   if (is_failure(body) || (lot != nullptr && !lot->read(read.data()))) {
     const Value failure = is_failure(body) ? body : make_loss();
@@ -311,6 +316,18 @@ void Bales::close_gaps(size_t wanted_bytes) {
   }
   if (out.words() > 0) finish();
   cellar_.let_overdraw(might_overdraw);
+}
+
+std::vector<Value> Bales::add(Value tag, std::span<const size_t> offsets) {
+  const uint64_t number = add();
+  std::vector<Value>& entries = bales_[number].entries;
+  for (const size_t offset : offsets) {
+    const Value entry = entries.emplace_back(heap_.allocate_small(kBaleEntry, /*is_lasting=*/true));
+    entry.pointer(0) = tag;
+    entry.raw(0) = Spot::at(number, offset).bits;
+    entry.raw(1) = Value{}.bits;
+  }
+  return entries;
 }
 
 void Bales::adopt(std::span<Value> entries) {

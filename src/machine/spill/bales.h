@@ -61,6 +61,8 @@ class Bales : private heap::Roots {
   uint64_t add() { return ++last_number_; }
   void add_entry(Value entry) { bales_[bale::Spot{entry.raw(0)}.number()].entries.push_back(entry); }
   void set_bytes(uint64_t number, size_t bytes) { bales_[number].bytes = bytes; }
+  // Or this, which gives an entry for each offset. The body may be an array: see Note [Cuttings].
+  std::vector<Value> add(Value tag, std::span<const size_t> offsets);
   // All the entries that one part of a snapshot has brought.
   void adopt(std::span<Value> entries);
 

@@ -52,6 +52,10 @@ inline constexpr size_t kMaxWords = size_t{1} << kOffsetBits;
 
 inline bool is_literal(Value value) { return value.is_immediate() || value.bits < abi::kBlocksEnd; }
 
+inline uint64_t inner(size_t field_offset, size_t offset) {
+  return kInner + (offset - field_offset) * sizeof(uint64_t);
+}
+
 // Most objects are small, and every space has room beyond its last one.
 inline void copy_words(const uint64_t* from, size_t words, uint64_t* to) {
   words <= heap::kSmallWords ? std::copy_n(from, heap::kSmallWords, to) : std::copy_n(from, words, to);

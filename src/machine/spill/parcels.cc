@@ -2,7 +2,10 @@
 
 #include <bit>
 #include <cstring>
+#include <memory>
 #include <utility>
+
+#include "base/word_packing.h"
 
 namespace lazuli::machine {
 namespace {
@@ -59,12 +62,19 @@ Value ParcelWriter::finish(heap::Heap& heap, Cellar& cellar) {
   return tag;
 }
 
+Value make_body(heap::Heap& heap, std::span<const uint64_t> words) {
+  const Counts counts{static_cast<uint32_t>(words.size()), 0, 0};
+  const auto body = std::make_unique_for_overwrite<char[]>(sizeof counts + most_packed_bytes(words.size()));
+  std::memcpy(body.get(), &counts, sizeof counts);
+  return heap.make_bytes({body.get(), sizeof counts + pack(words, body.get() + sizeof counts)});
+}
+
 Value make_tag(heap::Heap& heap, Value body, std::span<const Value> exits) {
   const Header header = Header::of_length(Kind::Array, 1 + exits.size());
   uint64_t* const object = heap.allocate_words(header.words());
   *object = header.bits;
   const Value tag = Value::of(object);
-  tag.pointer(0) = body;
+  heap.write(tag.pointer(0), body);
   for (Value* field = &tag.pointer(1); const Value exit : exits) heap.write(*field++, exit);
   return tag;
 }

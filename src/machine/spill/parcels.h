@@ -63,6 +63,8 @@ class ParcelWriter {
   std::vector<Value> exits_;
 };
 
+// Gives Bytes, with one parcel.
+Value make_body(heap::Heap& heap, std::span<const uint64_t> words);
 Value make_tag(heap::Heap& heap, Value body, std::span<const Value> exits);
 
 }  // namespace lazuli::machine

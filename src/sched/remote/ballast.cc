@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "graph/names/leaves.h"
 #include "machine/spill/bales.h"
 #include "policy/placement.h"
 
@@ -10,6 +11,7 @@ namespace lazuli::sched {
 namespace {
 
 constexpr size_t kBytesPerObject = 16;
+constexpr size_t kLeastDepth = 8;
 constexpr size_t kMaxWeighings = 4096;
 
 }  // namespace
@@ -65,7 +67,7 @@ void Ballast::on_spark(Value thunk) {
 
 bool Ballast::follows_data(uint32_t code) const {
   const auto placed = placements_.find(code);
-  return placed != placements_.end() && placed->second >= policy::kPlacementsToJudge;
+  return has_given_ || (placed != placements_.end() && placed->second >= policy::kPlacementsToJudge);
 }
 
 // Most such sparks are entered by their maker long before they could go, and weighing one stops every thread.
@@ -91,7 +93,8 @@ bool Ballast::holds(const SparkQueue::Group& group, Duration each, bool is_thief
   Weighing& weighing = weighings_[group.number()];
   if (!weighing.objects || weighing.gone != group.gone()) {
     const size_t objects = weigh(group.thunk(), group.sibling(), policy::kLightObjects);
-    const bool is_free = objects < policy::kLightObjects || (!follows && !has_spilled_ && !is_spread(group));
+    const bool is_free = objects < policy::kLightObjects ||
+                         (!follows && !has_spilled_ && !is_spread(group) && !is_lazy_tree(group, objects));
     if (follows) is_free ? ++light_[group.code()] : light_[group.code()] = 0;
     weighing = {is_free ? 0ns : clock_.processor_time(), group.gone(), is_free ? 0 : objects, now};
   }
@@ -110,6 +113,11 @@ bool Ballast::holds(const SparkQueue::Group& group, Duration each, bool is_thief
   return weighing.next != kNever;
 }
 
+size_t Ballast::heavy_objects(const SparkQueue::Group& group) const {
+  const auto weighing = weighings_.find(group.number());
+  return weighing == weighings_.end() ? 0 : weighing->second.objects.value_or(0);
+}
+
 // The first spark of a walk is wanted before any of its kind has gone anywhere.
 bool Ballast::is_spread(const SparkQueue::Group& group) {
   const std::span<const Value> inputs = inputs_.of(group.thunk(), group.sibling());
@@ -126,6 +134,20 @@ bool Ballast::is_spread(const SparkQueue::Group& group) {
     }
   }
   return false;
+}
+
+// It would move in packets, with a name for each thunk. Its first leaf speaks for the others.
+bool Ballast::is_lazy_tree(const SparkQueue::Group& group, size_t objects) {
+  if (objects < 2 * policy::kLightObjects || group.size() > 1 || is_listed(group.code())) return false;
+  return std::ranges::any_of(inputs_.of(group.thunk(), {}), [](Value value) {
+    for (size_t depth = 0; depth < policy::kLightObjects && value.is_evaluated(); ++depth) {
+      const auto next = std::ranges::find_if_not(value.pointers(), graph::is_leaf, follow);
+      if (next == value.pointers().end()) return false;
+      value = follow(*next);
+      if (SparkQueue::is_waiting(value)) return depth > kLeastDepth;
+    }
+    return false;
+  });
 }
 
 // A placeholder stands for a part that has been lost, and will be made again here.

@@ -28,6 +28,8 @@ class Ballast {
 
   // A spark has gone to its data, from this node or to it.
   void on_placed(Value thunk, bool is_arrival);
+  // A spark of any code may now read a husk. See Note [Gifts].
+  void on_given() { has_given_ = true; }
   void on_unplaced(uint32_t code) { ++unplaced_[code]; }
   // Whether so many in a row have stayed that evaluators need not ask.
   [[nodiscard]] bool seldom_leaves(uint32_t code) const;
@@ -52,6 +54,8 @@ class Ballast {
   // Whether the group's first spark, which should take `each`, is to stay here for now. Only a thief that is
   // idle gains by what it would wait.
   bool holds(const SparkQueue::Group& group, Duration each, bool is_thief_idle, Time now);
+  // Those of its input, if holds() has found that heavy. Otherwise 0.
+  [[nodiscard]] size_t heavy_objects(const SparkQueue::Group& group) const;
 
  private:
   static constexpr int kListedBits = 6;
@@ -70,12 +74,14 @@ class Ballast {
   };
 
   bool is_spread(const SparkQueue::Group& group);
+  bool is_lazy_tree(const SparkQueue::Group& group, size_t objects);
   size_t weigh(Value spark, Value sibling, size_t most_steps);
   static size_t slot_of(uint32_t code) { return Grains::Key{code}.hash() >> (64 - kListedBits); }
 
   const heap::Heap& heap_;
   Clock& clock_;
   bool has_spilled_ = false;
+  bool has_given_ = false;
   absl::flat_hash_map<uint32_t, size_t> placements_;   // By code.
   absl::flat_hash_map<uint64_t, Weighing> weighings_;  // By the group's number.
   absl::flat_hash_map<uint32_t, int64_t> unplaced_;    // By code, in a row.

@@ -21,6 +21,13 @@
 
 namespace lazuli::sched {
 
+// What a thief says of itself, for Note [Slack].
+struct Vacancy {
+  Time idle_since;  // As if all its slack were of one stretch, which goes on.
+  size_t room_bytes = 0;
+  bool is_near = false;  // It is on this machine.
+};
+
 // What a node would take from another.
 struct Appetite {
   enum class Kind : uint8_t {
@@ -38,6 +45,7 @@ struct Appetite {
   std::vector<Grains::Key> held;  // It takes none of these. See Note [Stalls].
   bool is_new = false;            // It has none of the job's data.
   double slowness = 1;            // If it is far slower: how long one more takes it, in this node's sparks.
+  Vacancy vacancy;
 };
 
 class Sparing {

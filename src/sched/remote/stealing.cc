@@ -34,7 +34,8 @@ Stealing::Stealing(Scheduler& scheduler, graph::GlobalHeap& heap, Bundles& bundl
       host_(host),
       self_(self),
       code_(code),
-      random_(self.incarnation.low + now.time_since_epoch().count()) {}
+      random_(self.incarnation.low + now.time_since_epoch().count()),
+      spreading_(scheduler, heap, now) {}
 
 void Stealing::set_roster(const Roster& roster, const std::optional<net::Peer>& first_victim) {
   const size_t place = roster.place_of(self_).value_or(0);
@@ -99,7 +100,8 @@ void Stealing::on_message(const net::Peer& from, std::string_view bytes, Time no
     case wire::Steal::kLifeline:
       sleepers_[from] = {.kind = Wish::kIdle,
                          .held = read_kinds(message.lifeline().held()),
-                         .is_new = message.lifeline().is_new()};
+                         .is_new = message.lifeline().is_new(),
+                         .vacancy = read_vacancy(from, message.lifeline().vacancy(), now)};
       return;
     case wire::Steal::kWake:
       std::erase(held_lifelines_, from);
@@ -140,6 +142,7 @@ void Stealing::on_data_received(size_t bytes, Time now) {
 }
 
 Time Stealing::step(Time now) {
+  spreading_.step(now);
   if (nodes_ == 1 && !has_heard_) return kNever;
   if (host_.has_dealings()) quiet_from_ = now + policy::kQuietTime;
   const bool has_all_work = root_ == self_ && now >= quiet_from_;
@@ -151,9 +154,11 @@ Time Stealing::step(Time now) {
 
 // A sleeper's holds are few, and mostly the same as the last one's.
 void Stealing::wake_for_spare(Time now) {
-  if (sleepers_.empty() || !sparing_.has_spare(now)) return;
+  if (sleepers_.empty()) return;
+  const bool has_spare = sparing_.has_spare(now);
   std::erase_if(sleepers_, [&](const auto& sleeper) {
-    if (!sparing_.has_spare(sleeper.second, now)) return false;
+    if (!(has_spare && sparing_.has_spare(sleeper.second, now)) && !spreading_.has_gift(sleeper.second, now))
+      return false;
     wake(sleeper.first, self_);
     sparing_.on_sleepers_woken(now);
     return true;
@@ -225,6 +230,7 @@ Time Stealing::seek_while_idle(const Appetite& appetite, Time now) {
   wire::Steal message;
   write_kinds(*message.mutable_lifeline()->mutable_held(), appetite.held);
   message.mutable_lifeline()->set_is_new(is_new());
+  write_vacancy(*message.mutable_lifeline()->mutable_vacancy());
   for (const net::Peer& peer : lifelines_) {
     if (std::ranges::find(held_lifelines_, peer) != held_lifelines_.end()) continue;
     held_lifelines_.push_back(peer);
@@ -267,6 +273,7 @@ void Stealing::ask(const net::Peer& victim, const Appetite& appetite, Time now) 
   request.set_is_new(is_new());
   write_kinds(*request.mutable_held(), appetite.held);
   request.set_idle(appetite.idle);
+  write_vacancy(*request.mutable_vacancy());
   if (now < paced_at_ + slow_paces_ * policy::kSlowPerPace) {
     request.set_slow_share(slow_share_);
     request.set_slow_tasks(scheduler_.tasks().ready() + scheduler_.tasks().stalled());
@@ -313,7 +320,7 @@ void Stealing::on_grant(const net::Peer& from, const wire::Grant& grant, Time no
   if (count != batch.thunks.size()) throw Error("malformed grant: its ranks do not match its sparks");
   read_timing(grant.timing());
   batch.hops = grant.hops();
-  if (batch.hops > 0) {
+  if (batch.hops > 0 || grant.has_input()) {
     for (const Value thunk : batch.thunks) scheduler_.ballast().on_placed(thunk, /*is_arrival=*/true);
   }
   if (scheduler_.tasks().size() + scheduler_.sparks().size() == 0) lenders_.clear();
@@ -361,10 +368,11 @@ void Stealing::on_request(const net::Peer& from, const wire::Request& request, T
                           std::clamp<size_t>(request.idle(), 1, evaluators),
                           read_kinds(request.held()),
                           request.is_new(),
-                          is_slow ? turns * share_ / request.slow_share() : 1};
+                          is_slow ? turns * share_ / request.slow_share() : 1,
+                          read_vacancy(from, request.vacancy(), now)};
   scheduler_.shares().set_width(from, is_slow ? 0 : evaluators);
   sparing_.set_round_trip(host_.estimate(from).round_trip);
-  const Batch batch = sparing_.spare(appetite, 1, now);
+  const Batch batch = spare(from, appetite, 1, now);
   const Occasion occasion = request.takes_bundles() ? Occasion::kRequestForBundles : Occasion::kRequest;
   if (!batch.thunks.empty()) return grant(from, batch, occasion, now);
   if (request.stands()) {
@@ -385,13 +393,18 @@ void Stealing::serve_waiters(Time now) {
     Waiter waiter = waiters_[next];
     waiter.appetite.kind = now < waiter.idle_at ? Wish::kSoon : Wish::kIdle;
     waiter.appetite.idle = waiter.appetite.evaluators;
-    const Batch batch = sparing_.spare(waiter.appetite, waiters_.size(), now);
+    const Batch batch = spare(waiter.thief, waiter.appetite, waiters_.size(), now);
     if (!batch.thunks.empty()) {
       grant(waiter.thief, batch, waiter.occasion, now);
     } else if (++next == 1 && !sparing_.has_spare(now)) {
       return;
     }
   }
+}
+
+Batch Stealing::spare(const net::Peer& thief, const Appetite& appetite, size_t thieves, Time now) {
+  Batch batch = spreading_.give(thief, host_.estimate(thief), appetite, now);
+  return batch.thunks.empty() ? sparing_.spare(appetite, thieves, now) : batch;
 }
 
 void Stealing::on_pace(const Pace& pace, Time now) {
@@ -439,6 +452,7 @@ void Stealing::grant(const net::Peer& to, const Batch& batch, Occasion occasion,
   if (!is_unasked) forget_waiter(to);
   grant.set_is_own(batch.is_own);
   grant.set_hops(batch.hops);
+  grant.set_has_input(batch.has_input);
   grant.set_has_more(sparing_.has_spare(now));
   const bool is_fine = occasion == Occasion::kRequestForBundles &&
                        policy::kBundles.applies(batch.thunks.size() >= policy::kLeastBundle && mean &&
@@ -461,6 +475,17 @@ void Stealing::wake(const net::Peer& sleeper, const net::Peer& victim) {
   wire::Steal message;
   message.mutable_wake()->set_victim(victim.bytes());
   send(sleeper, message);
+}
+
+void Stealing::write_vacancy(wire::Vacancy& out) {
+  out.set_slack_ns(spreading_.slack().count());
+  out.set_room_bytes(sparing_.is_presumed_slow() || slow_paces_ > 0 ? 0 : heap_.room_for_gift());
+}
+
+Vacancy Stealing::read_vacancy(const net::Peer& from, const wire::Vacancy& vacancy, Time now) const {
+  constexpr uint64_t kMostSlackNs = uint64_t{1} << 42;
+  return {now - Duration(std::min(vacancy.slack_ns(), kMostSlackNs)), vacancy.room_bytes(),
+          from.address.same_machine(self_.address)};
 }
 
 void Stealing::write_kinds(Kinds& out, const std::vector<Grains::Key>& kinds) const {

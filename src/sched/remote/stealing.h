@@ -37,6 +37,7 @@
 #include "sched/remote/bundles.h"
 #include "sched/remote/pace.h"
 #include "sched/remote/sparing.h"
+#include "sched/remote/spreading.h"
 #include "sched/scheduler.h"
 #include "sched/steal.pb.h"
 
@@ -86,7 +87,8 @@ class Stealing {
   }
   // See Roster::takes_work().
   [[nodiscard]] bool takes_work(const net::Peer& peer) const;
-  bool has_spare(Time now) { return sparing_.has_spare(now); }
+  [[nodiscard]] bool is_home() const { return roster_ && roster_->closure().is_home; }
+  bool has_spare(Time now) { return sparing_.has_spare(now) || spreading_.wants_nodes(now); }
   [[nodiscard]] bool has_waiters() const { return !waiters_.empty(); }
   // Grants what it can of the requests that stand here.
   void serve_waiters(Time now);
@@ -130,6 +132,7 @@ class Stealing {
 
   // The victim.
   void on_request(const net::Peer& from, const wire::Request& request, Time now);
+  Batch spare(const net::Peer& thief, const Appetite& appetite, size_t thieves, Time now);
   void grant(const net::Peer& to, const Batch& batch, Occasion occasion, Time now);
 
   void on_straggling(const net::Peer& from, double share, Time now);
@@ -138,6 +141,8 @@ class Stealing {
   void wake_for_spare(Time now);
 
   void write_timing(wire::Timing& out, Grains::Key key, Duration mean, uint64_t count) const;
+  void write_vacancy(wire::Vacancy& out);
+  [[nodiscard]] Vacancy read_vacancy(const net::Peer& from, const wire::Vacancy& vacancy, Time now) const;
   void write_kinds(Kinds& out, const std::vector<Grains::Key>& kinds) const;
   [[nodiscard]] std::vector<Grains::Key> read_kinds(const Kinds& kinds) const;
   [[nodiscard]] bool is_new() const { return counters_.grants == 0 && root_ != self_; }
@@ -186,6 +191,7 @@ class Stealing {
   Duration next_reorder_{};  // By Scheduler::worked.
 
   Sparing sparing_{scheduler_, heap_};
+  Spreading spreading_;
   Counters counters_;
 };
 

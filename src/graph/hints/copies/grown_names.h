@@ -7,6 +7,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -33,6 +34,9 @@ class GrownNames {
   // Whether it had met all that there is when it ended.
   [[nodiscard]] bool is_whole() const { return is_whole_; }
   [[nodiscard]] int64_t objects_met() const { return std::ssize(visits_); }
+  [[nodiscard]] bool has_met(Value object) const {
+    return std::ranges::find(visits_, object, &Visit::object) != visits_.end();
+  }
   [[nodiscard]] std::optional<Name> name_of(Value blackhole) const;
   // Whether its path leads through data that has its home here, and which the copy may only have found.
   [[nodiscard]] bool is_below_own_data(Value blackhole) const;
