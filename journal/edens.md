@@ -72,6 +72,21 @@ That is **1.5 times** the speed in the mean, of which about 1.3 is the edens'. I
 
 The machine drifted by a quarter between runs. Within that, nothing could be told apart in one run each: edens of 256 KiB, resting at a quarter or at all surviving, nurseries of 4 or 28 MiB, and no prefetching.
 
+## Nurseries of 64 MiB
+
+With edens, a nursery's size no longer decides what fits the cache, and only gives survivors time to die. `hanoi` promoted 9 GB and `resistors` 18. With up to 64 MiB for each thread
+(c9ef590c) that was 4.6 and 12.7. These are medians of three runs at `large` on 32 threads of an idle machine, in seconds.
+
+| Most for a thread | hanoi | resistors | crossings | restack | zaremba | meanders | folding | pointsto | cospectral | steiner |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 16 MiB | 2.63 | 5.31 | 3.91 | 7.95 | 3.16 | 4.55 | 4.55 | 5.52 | 2.30 | 3.29 |
+| **64 MiB** | 2.10 | 4.41 | 3.35 | 6.96 | 2.93 | 4.23 | 4.39 | 5.48 | 2.26 | 3.16 |
+| And old space that grows three times as fast | 2.19 | 4.42 | 3.46 | 6.90 | 2.87 | 4.17 | 4.30 | 5.45 | 2.28 | 3.35 |
+| And nurseries that grow twice as fast | 2.03 | 4.64 | 3.35 | 7.31 | 2.91 | 4.37 | 4.48 | 5.14 | 2.30 | 3.36 |
+
+That gains 9% in the mean, and the last two rows nothing more. It costs up to 70 MB more for each thread, within the same sixteenth of the limit. Two rules came after that timing: a nursery passes 16 MiB
+only while a tenth of it survives, and the edens may then hold eight nurseries' worth between collections.
+
 ## Where it meets other mechanisms
 
 | With | What happens | Test |

@@ -18,6 +18,11 @@ The means are of 19 blind programs, whose profiles I had read, of 38 from `bench
 | Bulk builders work on a draft, all inlined (cfc2b792) | 0.99, 0.99, 0.98 | `homometric` 0.88 to 0.95, `crossings` 0.91, `folding` 1.11 |
 | The same, with the work in functions of its own | Not timed on all | `homometric` 0.90, `crossings` 0.96, `Life` 0.97 |
 | `IntMap.unionsWith` merges 64 maps at a time. Not committed | 1.00, 0.99, 1.00 | `meanders` 0.95 |
+| A consumer is copied for the lists of up to three branches (2716bf07) | 0.99 on 50 | `identities` 0.67, and no other |
+| A search tree's descent has no branch for tuples and derived orders (e7886097). Removed again | 1.01 on the 16 that use such keys | None gained |
+| The loads of both sides of a search tree come before the choice between them | 0.97 on the eight that search most | `implicates` 0.75, and no other |
+| Dividing without first testing for 32-bit operands. Not committed: it would slow older processors | 0.98 on the eight that divide most | `apollonian` 0.84, and no other |
+| Up to 128 machine words are sorted by counting, in a [vector loop](vector-loops.md) (a3cfecff). Removed again | 1.01 on the six that sort | `bisection` 0.89, `parsimony` 1.07 |
 
 Together they leave the eight trees of `bench/baselines/compare.py` at 2.7 times C++'s time, by the clock on a crowded machine, against 3.0 on another processor before. The aim of 2.2 is **missed**. `postwords` (5.5) compares linked strings,
 `snakes` (3.7) stores a list for `null`, and `spinglass` (2.9) and `onefactor` (2.8) open their arrays before each short loop.
@@ -31,5 +36,7 @@ A `Map`'s draft makes the very rotations of `insert`. An `IntMap` has one shape,
 Inlined at each use, the builders made 41 programs compile in 1.15 of the time at 56b48a26, and the worst in 1.56. With the work in shared functions that is 1.07 and 1.34. `folding` lost because less garbage raised the share that survives, and so its lone nursery grew out of the cache.
 
 **Wrong guess.** I expected drafts to halve the cost of `fromListWith`. They halve its allocation, but on one thread the time goes on cache misses and comparisons, which stay.
+
+I also expected mispredicted branches to be most of a descent through a `Set` of pairs. Without them `steiner` took as long: a level is about 60 instructions, and two threads share a core.
 
 **Not built.** Giving `null` its own copy of a list searches twice for the first item, which breaks the rule that a binding's work is done once. Opening an array once for a nest of loops has a bound of 0.98 in the mean.
