@@ -8,6 +8,7 @@ namespace {
 TEST(RunScript, TakesFromTheStoreOnlyTheDataThatWouldPassTheLimitOnInput) {
   constexpr uint64_t kGiB = uint64_t{1} << 30;
   store::JobRecord job;
+  JobFiles files{.input = "input", .main = "Main.hs"};
   job.mutable_input()->set_size_bytes(kGiB);
   for (const auto& [name, bytes] :
        {std::pair("a", 2 * kGiB), std::pair("b", kGiB + 1), std::pair("c", kGiB)}) {
@@ -15,8 +16,9 @@ TEST(RunScript, TakesFromTheStoreOnlyTheDataThatWouldPassTheLimitOnInput) {
     data.set_name(name);
     data.set_version(7);
     data.set_size_bytes(bytes);
+    files.data[name] = {name, bytes};
   }
-  EXPECT_THAT(run_script(Hash(), job, {.input = "input", .main = "Main.hs", .data = {"a", "b", "c"}}, 0),
+  EXPECT_THAT(run_script(Hash(), job, files, 0),
               testing::HasSubstr(R"(run --file-as ./a "$here"/a --data ./b=7 --file-as ./c "$here"/c "$@")"));
 }
 
