@@ -93,6 +93,12 @@ class Comparison {
   absl::flat_hash_map<const Type*, Type*> taken_;
 };
 
+bool applies_variable(const Type* pattern) {
+  return pattern->kind == Kind::App &&
+         (pattern->function->kind == Kind::Bound || applies_variable(pattern->function) ||
+          applies_variable(pattern->argument));
+}
+
 }  // namespace
 
 class Families::Reduction {
@@ -170,6 +176,10 @@ void Families::add(const Equation& equation) {
       syntax::fail(position, "this equation for `{}` conflicts with the one at {}",
                    Printer().show(equation.left), to_text(other.equation.position));
     }
+    // GHC passes over such an equation if the variable's kind does not fit, and kinds are not known here.
+    if (applies_variable(other.equation.left))
+      syntax::unsupported(other.equation.position,
+                          "an equation whose left side applies a variable, and which a later one overlaps");
     rule.rivals.push_back(other.own_left);
   }
   rules.push_back(std::move(rule));
@@ -179,11 +189,11 @@ Type* Families::reduce(Type* type, Position position) {
   return is_used_ ? Reduction(*this, position).reduce(type) : type;
 }
 
-void Families::assume(Type* left, Type* right, uint32_t level, Position position) {
+void Families::assume(Type* left, Type* right, Position position) {
   Comparison comparison(position);
   if (left->kind != Kind::Family || comparison.contains(right, left)) std::swap(left, right);
   if (left->kind != Kind::Family || comparison.contains(right, left)) return;
-  assumed_.push_back({left, right, level});
+  assumed_.push_back({left, right});
 }
 
 }  // namespace lazuli::types

@@ -14,7 +14,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <cstdint>
 #include <vector>
 
 #include "syntax/entity.h"
@@ -43,10 +42,7 @@ class Families {
   Type* reduce(Type* type, syntax::Position position);
 
   // Both are reduced, and one is a family. Nothing is assumed if that would make a loop.
-  void assume(Type* left, Type* right, uint32_t level, syntax::Position position);
-  [[nodiscard]] bool has_assumed(uint32_t level) const {
-    return !assumed_.empty() && assumed_.back().level >= level;
-  }
+  void assume(Type* left, Type* right, syntax::Position position);
   [[nodiscard]] size_t assumptions() const { return assumed_.size(); }
   void retract(size_t kept) { assumed_.resize(kept); }
 
@@ -63,7 +59,6 @@ class Families {
   struct Assumed {
     Type* family = nullptr;
     Type* result = nullptr;
-    uint32_t level = 0;
   };
 
   TypeStore& store_;

@@ -78,7 +78,7 @@ class TypeStore::Walk {
     left = store_.families_.reduce(step(left), position_);
     right = store_.families_.reduce(follow(right), position_);
     if (left->kind == Kind::Family || right->kind == Kind::Family)
-      return store_.families_.assume(left, right, store_.assuming_, position_);
+      return store_.families_.assume(left, right, position_);
     if (left->kind == Kind::App && right->kind == Kind::App) {
       assume(left->function, right->function);
       return assume(left->argument, right->argument);
@@ -430,8 +430,9 @@ void TypeStore::assume_equal(Type* left, Type* right, Position position) {
 }
 
 bool TypeStore::may_be_refined(Type* type, uint32_t level, Position position) {
-  // Any type may hold a family, behind a newtype or a class.
-  return families_.has_assumed(level) || Walk(*this, position).may_be_refined(type, level);
+  // Any type may hold a family, behind a newtype or a class. Even an outer scope's assumption can lead from
+  // that to a variable which this one refines.
+  return families_.assumptions() > 0 || Walk(*this, position).may_be_refined(type, level);
 }
 
 TypeStore::Needs TypeStore::needs(Start since, Position position) {
