@@ -109,3 +109,7 @@ And why do a table's nodes lose peers when nothing has failed? That has been see
 
 What do silent losses of power cost a skewed tree and a table, while users run short jobs? On one machine a killed node's sockets close at once, and a restore crosses no real link.
 Two clusters of eight machines with two cores each will do.
+
+## The sixth question
+
+Parts of a heap now move from nodes that finish last to nodes that wait. Does the brief's own job, 2 billion objects under uneven traffic, then keep 60% of the cores busy over real links? 32 machines hold it with room.
