@@ -9,6 +9,9 @@ examples:
 Each run has a fresh cluster, with a core for each node, and as many run side by side as there are cores for. A lost
 node has a successor at once, with an empty disk. Victims are drawn at random, the root too. Every answer is compared
 with that of the clean run, and a run is given up after a multiple of that run's time.
+
+Each run's line divides its seconds, by the nodes' logs: from a loss until the next run starts (`gap`), from then until
+its snapshot is loaded (`load`), work that was thrown away (`lost`), the pauses for snapshots (`cuts`), and the rest.
 """
 
 import argparse
@@ -16,6 +19,7 @@ import json
 import os
 import queue
 import random
+import re
 import shutil
 import signal
 import socket
@@ -36,10 +40,11 @@ BENCH = Path(__file__).resolve().parent
 WORKLOADS = {
     "tree": ("workloads/sat", "337 1436 1 30", "270 1150 1 24"),
     "minimise": ("workloads/tsp", "22 1", "20 1"),
-    "table": ("tables/regroup", "even 4000000 200", "even 1000000 70"),
+    "table": ("tables/regroup", "even 4000000 210", "even 1000000 70"),
     "levels": ("tables/visited", "5 80", "5 12"),  # It keeps 135 MB for each copy, so it is shorter.
-    "memo": ("memo/ones", "100000 34 70", "100000 34 24"),
-    "heap": ("workloads/bigheap", "67000000 12 1 40", "20000000 12 1 12"),
+    "memo": ("memo/ones", "100000 34 120", "100000 34 24"),
+    "array": ("workloads/memo", "20000 800 900000 200 1", "20000 800 200000 40 1"),
+    "heap": ("workloads/bigheap", "67000000 12 1 52", "20000000 12 1 12"),
     "rounds": ("blind/kemeny", "50 15 1 10", "50 15 1 2"),
 }
 SCENES = {
@@ -68,6 +73,38 @@ def free_addresses(count: int) -> list[str]:
     return addresses
 
 
+def account(folder: Path) -> dict[str, float]:
+    """The seconds that faults and snapshots have visibly cost a job."""
+    events = sorted((datetime.fromisoformat(line.split()[0]).timestamp(), line)
+                    for log in [*folder.glob("node*.log"), *folder.glob("faults.log")]
+                    for line in log.read_text().splitlines() if line[:4].isdigit())
+    costs = dict.fromkeys(["gap", "load", "lost", "cuts"], 0.0)
+    started = saved = cut = fault = pause = pauses = 0.0
+    for when, line in events:
+        if "starting job" in line:
+            if started:
+                costs["lost"] += max(0, fault - saved)
+                costs["gap"] += when - max(fault, saved)
+            started = saved = when
+            pause = pauses = 0
+        elif "the snapshot has been loaded" in line:
+            costs["load"] += when - started
+            saved = when
+        elif "a cut begins" in line:
+            cut = when
+            pauses, pause = pauses + pause, 0
+        elif found := re.search("paused_s=([0-9.]+)", line):
+            pause = max(pause, float(found[1]))
+        elif "a sound snapshot" in line:
+            saved = cut
+            costs["cuts"] += pauses
+            pauses = 0
+        elif "is sent" in line:
+            fault = when
+    costs["cuts"] += pauses + pause
+    return costs
+
+
 class Site:
     """Three replicas, and nodes that each have an address, a folder and a core of their own."""
 
@@ -85,8 +122,7 @@ class Site:
 
     def spawn(self, name: str, cores: list[int], words: list[str]) -> None:
         command = ["taskset", "-c", ",".join(map(str, cores)), self.options.lazuli, *words, self.cluster,
-                   f"--name={name}", f"--data={self.folder / name}",
-                   f"--log-level={'debug' if self.options.logs else 'info'}"]
+                   f"--name={name}", f"--data={self.folder / name}", "--log-level=debug"]
         with open(self.folder / f"{name}.log", "wb") as log:
             self.processes[name] = subprocess.Popen(command, env=self.environment, stdin=subprocess.DEVNULL,
                                                     stdout=log, stderr=log)
@@ -118,8 +154,8 @@ class Site:
         for slot in slots:
             self.processes[self.nodes[slot]].send_signal(number)
             with open(self.folder / "faults.log", "a") as log:
-                print(datetime.now(UTC).isoformat(timespec="milliseconds"), signal.strsignal(number), self.nodes[slot],
-                      file=log)
+                print(datetime.now(UTC).isoformat(timespec="milliseconds"), self.nodes[slot], "is sent",
+                      signal.Signals(number).name, file=log)
         for slot in slots:
             self.add_node(slot)
 
@@ -183,9 +219,12 @@ def measure(options: argparse.Namespace, places: "queue.Queue[list[int]]", workl
         finally:
             site.stop()
             places.put(cores)
-    counters = " ".join(f"{key}={run.stats.get(key, 0):.4g}" for key in
-                        ("rollbacks", "restarts", "cpu_seconds", "peak_live_bytes"))
-    print(f"{name} {scene}: {run.seconds:.1f} s, {run.faults} faults, {counters}", flush=True)
+        costs = account(site.folder)
+    costs["rest"] = run.seconds - sum(costs.values())
+    shares = " + ".join(f"{key} {seconds:.1f}" for key, seconds in costs.items())
+    counters = " ".join(f"{key}={run.stats.get(key, 0):.0f}" for key in ("rollbacks", "restarts", "cpu_seconds"))
+    print(f"{name} {scene}: {run.seconds:.1f} s = {shares}; faults={run.faults} {counters} "
+          f"peak_MB={run.stats.get('peak_live_bytes', 0) / 1e6:.0f}", flush=True)
     return run
 
 
