@@ -211,8 +211,12 @@ std::optional<JobQueue::Choice> Dispatcher::choose_node(Job& job) {
       !shunned_until_.contains(job.root->node))
     return JobQueue::Choice{job.root->node};
   const bool waits_for_thread = job.root && job.root->is_displaced && !awaited_nodes_.empty();
+  // A node that has paused before would take the whole job with it.
+  Lease lease = next_lease(job);
+  for (const Lessons::Suspect& suspect : lease.lessons().suspects())
+    lease.add_failed_on(net::Peer::from_bytes(suspect.node()).incarnation.low);
   const auto choice = queue_.choose_node(
-      job.id, waits_for_thread, next_lease(job).failed_on(),
+      job.id, waits_for_thread, lease.failed_on(),
       [&](const net::Peer& peer) { return shunned_until_.contains(peer) || job.late_nodes.contains(peer); });
   if (choice) return choice;
   job.late_nodes.clear();
