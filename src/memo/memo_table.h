@@ -48,6 +48,10 @@ struct MemoTable {
   std::unique_ptr<Archive> archive;  // Set in a pause. See Note [Recursions that do not fit].
   std::atomic<bool> wants_archive = false;
 
+  // These two are the loop's. See Note [Saved memo entries].
+  WriteOnceTable::ShardSet shards_to_save = ~WriteOnceTable::ShardSet();
+  WriteOnceTable::ShardSet restored_shards;
+
   // These two are the Service's.
   absl::InlinedVector<Value, 1> holders;  // Weak. Some of the objects that have its name.
   bool is_listed = false;

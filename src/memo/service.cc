@@ -231,12 +231,14 @@ Service::TablePointer Service::table_named(Value name) {
   TablePointer table = add(name.bytes());
   hold(*table, name);
   // One that this node made has been dropped. It is shared again if another node asks.
-  if (is_new && maker_in(name.bytes()) != node_) {
-    begin_sharing(*table);
-    newcomers_.push_back(table);
-    has_newcomers_ = true;
-  }
+  if (is_new && maker_in(name.bytes()) != node_) announce(table);
   return table;
+}
+
+void Service::announce(const TablePointer& table) {
+  begin_sharing(*table);
+  newcomers_.push_back(table);
+  has_newcomers_ = true;
 }
 
 Service::TablePointer Service::add(std::string_view name) {
@@ -308,8 +310,13 @@ std::vector<const MemoTable*> Service::tables() const {
   return all;
 }
 
-void Service::restore(Value name, std::string_view batch) {
-  table_named(name)->entries.file(batch, {}, WriteOnceTable::Source::kSnapshot);
+Service::TablePointer Service::restore(Value name, WriteOnceTable::ShardSet shards) {
+  TablePointer table = table_named(name);
+  table->restored_shards |= shards;
+  if (shards.none() || table->is_shared) return table;
+  const std::scoped_lock lock(mutex_);
+  announce(table);
+  return table;
 }
 
 Service::Counts Service::counts() const {

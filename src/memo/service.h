@@ -74,9 +74,9 @@ class Service : private heap::Roots {
   bool shed();
   void drop_tables();
   [[nodiscard]] Counts counts() const;
-  // These two are for snapshots, and need a pause. The second throws Error on a malformed batch.
+  // These two are for snapshots, and need a pause. The second gives the table to load those shards into.
   [[nodiscard]] std::vector<const MemoTable*> tables() const;
-  void restore(Value name, std::string_view batch);
+  TablePointer restore(Value name, WriteOnceTable::ShardSet shards);
   // For a task from a snapshot. Not while any task runs.
   void note_restored(uint32_t task) { recursions_.note_unseen_calls(task); }
 
@@ -115,11 +115,12 @@ class Service : private heap::Roots {
   MemoTable* table_for(Value ticket);
   MemoTable* table_numbered(uint64_t number);
   TablePointer table_named(Value name);
-  // These four are called under the mutex.
+  // These five are called under the mutex.
   TablePointer add(std::string_view name);
   void remove(MemoTable& table);
   void hold(MemoTable& table, Value name);
   void begin_sharing(MemoTable& table);
+  void announce(const TablePointer& table);
 
   void sweep_tables(const heap::Collector& collector);
   void thin_to(size_t bytes);

@@ -18,6 +18,7 @@ enum Change : uint8_t { kWithdrawal, kClaim, kValue };
 
 constexpr size_t kLeastSlots = 4;
 constexpr size_t kMostUnsplitSlots = 192;
+constexpr size_t kStretchSlots = 16384;
 // In small pages, a lookup in a table of such shards would miss the TLB as well as the cache.
 constexpr size_t kLeastCutBytes = size_t{96} << 10;
 
@@ -139,7 +140,7 @@ void WriteOnceTable::Place::set(uint8_t form, uint64_t word) {
 void WriteOnceTable::Place::set_value(std::string_view value, Source source) {
   if (!this->value().empty()) return;
   if (value.size() > UINT32_MAX) return withdraw();
-  constexpr std::array<uint8_t, 4> kFlags{0, kNeeded, kNews, kFound};
+  constexpr std::array<uint8_t, 4> kFlags{0, kNeeded, kNews, 0};
   const uint8_t flags = kFlags.at(static_cast<size_t>(source));
   if (flags != kNeeded) shard_->may_have_unneeded = true;
   uint64_t word = 0;
@@ -277,7 +278,8 @@ WriteOnceTable::Filed WriteOnceTable::file(std::string_view batch, Time claimed_
 }
 
 bool WriteOnceTable::copy(Cursor& cursor, size_t bytes, EntryBatch& batch) {
-  for (const std::span<Shard> all = shards(); cursor.shard < all.size(); cursor = {cursor.shard + 1}) {
+  for (const std::span<Shard> all = shards(); cursor.shard < all.size(); ++cursor.shard, cursor.slot = 0) {
+    if (all.size() > 1 && cursor.skipped[cursor.shard]) continue;
     const std::scoped_lock lock(all[cursor.shard].lock);
     Block* const block = *all[cursor.shard].block;
     for (; block != nullptr && cursor.slot < block->capacity; ++cursor.slot) {
@@ -290,17 +292,35 @@ bool WriteOnceTable::copy(Cursor& cursor, size_t bytes, EntryBatch& batch) {
   return false;
 }
 
-void WriteOnceTable::save(bool takes_all, size_t bytes, EntryBatch& batch) const {
-  for (size_t shard = 0; shard < shard_count(); ++shard) {
-    Block* const block = block_for({.low = shard});
-    for (const Slot& slot : block == nullptr ? std::span<Slot>() : block->slots()) {
-      const uint8_t state = slot.state.load(std::memory_order_relaxed);
-      if (!takes_all && (state & kFound) == 0) continue;
-      const std::string_view value = slot.value(state & kFormMask);
-      if (!value.empty() && batch.view().size() + value.size() <= bytes) batch.add(slot.key(), value);
-    }
-    if (batch.view().size() + sizeof(Slot) >= bytes) return;
+std::vector<WriteOnceTable::Stretch> WriteOnceTable::stretches(ShardSet shards) const {
+  constexpr size_t kUsualEntryBytes = sizeof(Digest) + 4;
+  std::vector<Stretch> all;
+  for (size_t number = 0; number < shard_count(); ++number) {
+    const Shard& shard = shards_ == nullptr ? first_ : shards_.load()->all[number];
+    const Block* const block = *shard.block;
+    if (block == nullptr || (shards_ != nullptr && !shards[number])) continue;
+    const size_t bytes = shard.used_slots * kUsualEntryBytes + shard.value_bytes;
+    for (size_t slot = 0; slot < block->capacity; slot += kStretchSlots)
+      all.push_back(
+          {number, slot, bytes * std::min(kStretchSlots, block->capacity - slot) / block->capacity});
   }
+  return all;
+}
+
+void WriteOnceTable::save(const Stretch& stretch, size_t most_bytes, EntryBatch& batch) const {
+  const std::span<Slot> rest = block_for({.low = stretch.shard})->slots().subspan(stretch.first_slot);
+  const auto add_those = [&](uint8_t mask, uint8_t flags) {
+    for (const Slot& slot : rest.first(std::min(rest.size(), kStretchSlots))) {
+      const uint8_t state = slot.state.load(std::memory_order_relaxed);
+      const std::string_view value = slot.value(state & kFormMask);
+      if ((state & mask) != flags || value.empty()) continue;
+      if (batch.view().size() + value.size() > most_bytes) return;
+      batch.add(slot.key(), value);
+    }
+  };
+  if (most_bytes == SIZE_MAX) return add_those(0, 0);
+  add_those(kFound, kFound);
+  add_those(kFound, 0);
 }
 
 void WriteOnceTable::tidy() {

@@ -23,6 +23,7 @@
 #include <array>
 #include <atomic>
 #include <bit>
+#include <bitset>
 #include <cstdint>
 #include <forward_list>
 #include <memory>
@@ -31,6 +32,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/spin_lock.h"
 #include "base/time.h"
@@ -79,6 +81,7 @@ class WriteOnceTable {
 
  public:
   static constexpr size_t kShards = 64;
+  using ShardSet = std::bitset<kShards>;
 
   enum class Marks : uint8_t {
     kClaims,  // Each is the Time at which another node's claim lapses.
@@ -97,8 +100,15 @@ class WriteOnceTable {
 
   // How far copy() has got.
   struct Cursor {
+    ShardSet skipped;
     size_t shard = 0;
     size_t slot = 0;
+  };
+  // Some slots of one shard, and about what their values take in a batch.
+  struct Stretch {
+    size_t shard = 0;
+    size_t first_slot = 0;
+    size_t bytes = 0;
   };
 
   // Where a key's entry is or would be, under a lock.
@@ -134,8 +144,10 @@ class WriteOnceTable {
   // Adds values to the batch until that has so many bytes, and returns whether any may be left. It leaves out
   // those that are too long to travel.
   bool copy(Cursor& cursor, size_t bytes, EntryBatch& batch);
-  // Likewise in a pause, and from the start. Unless it `takes_all`, it adds only those that find() has given.
-  void save(bool takes_all, size_t bytes, EntryBatch& batch) const;
+  // These two are for one pause, in which any threads may call them. If the second must leave out some
+  // values, it prefers those that find() has given.
+  [[nodiscard]] std::vector<Stretch> stretches(ShardSet shards) const;
+  void save(const Stretch& stretch, size_t most_bytes, EntryBatch& batch) const;
   [[nodiscard]] size_t shard_count() const { return shards_ == nullptr ? 1 : kShards; }
   [[nodiscard]] size_t bytes() const { return bytes_; }
 

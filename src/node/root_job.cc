@@ -235,7 +235,9 @@ void RootJob::on_counted(Time now) {
   outlook_.note({tally.stats().run_seconds(), tally.stats().cpu_seconds(), tally.progress().weight_waiting(),
                  tally.progress().weight_running(), progress.outermost_sparks()});
   context().store.report(job_, tally.stats(), tally.progress());
-  if (race_.on_counted(own_tally(), tally, now)) follow_roster({}, now);
+  // That would look like a loss from spreading, and a retreat would drop the other nodes' entries.
+  if (!director_.is_refilling_memo(tally.stats(), now) && race_.on_counted(own_tally(), tally, now))
+    follow_roster({}, now);
   invite_more(tally.stats(), now);
   director_.on_counted(own_tally().stats(), tally.stats(), now);
   const LostWorkers::NewRun due = lost_workers_.note(tally.stats(), tree().roster().size());

@@ -34,6 +34,11 @@ Duration stake_of(Duration reported, Duration work) {
   return reported < kUnboundedStake ? std::min(reported, work) : std::max(work, kLeastStakeOfValues);
 }
 
+bool lives_in_memo_tables(uint64_t memo_bytes, uint64_t heap_bytes) {
+  constexpr uint64_t kNegligibleBytes = uint64_t{1} << 20;
+  return memo_bytes > heap_bytes + kNegligibleBytes;
+}
+
 bool should_go_back(Duration stake, Duration price, uint32_t futile_runs) {
   if (kGoingBack.setting() != Switch::Setting::kDefault) return kGoingBack && stake > Duration{};
   const uint32_t doublings = std::min(futile_runs - std::min(futile_runs, kFreeFutileRuns), kMostDoublings);

@@ -12,6 +12,9 @@
 // such a repair can take far longer than the work first did, and snapshots are doubtful meanwhile. A job does
 // not risk that to save a few seconds, and it gives up a repair that is still finding losses once it has
 // lasted for the price.
+//
+// A job whose data is mostly memo entries is the exception. Every node has those, so they make a repair
+// cheap, and a restore dear. If only its root makes sparks, its stake is the longest of them.
 #pragma once
 
 #include <cstdint>
@@ -45,7 +48,8 @@ struct LossRecord {
 bool should_go_back(Duration stake, Duration price, uint32_t futile_runs);
 // From what a node has reported, which is unbounded if it keeps values for others, and the job's `work`.
 Duration stake_of(Duration reported, Duration work);
-// The same if a repair is known to need all of the job's `work` again.
+bool lives_in_memo_tables(uint64_t memo_bytes, uint64_t heap_bytes);
+// As should_go_back(), if a repair is known to need all of the job's `work` again.
 bool should_go_back_from_dead_end(Duration work, Duration price);
 
 }  // namespace lazuli::policy

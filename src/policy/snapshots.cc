@@ -104,6 +104,29 @@ Duration wait_for_successors(uint64_t excess_bytes, size_t threads) {
   return excess_bytes < kNegligibleBytes ? Duration{} : restore_time(excess_bytes, threads);
 }
 
+// They are written whole each time, which the interval does not foresee. So until the job has gone back, they
+// get a small part of its time. And the next run may be no longer than this one, and should not go in filing.
+double share_of_memo_entries(const MemoEntries& entries) {
+  constexpr size_t kLeastBytes = size_t{4} << 20;
+  constexpr size_t kMostBytesPerThread = size_t{128} << 20;
+  constexpr size_t kLimitPerByte = 16;
+  constexpr Duration kAgePerOwnByte = 2us;
+  constexpr Duration kAgePerGroupByte = 40ns;
+  const auto earned = [&](Duration age_per_byte) {
+    return std::max<size_t>(entries.age / age_per_byte, kLeastBytes);
+  };
+  const auto share = [](size_t most, size_t all) {
+    return most < all ? static_cast<double>(most) / static_cast<double>(all) : 1;
+  };
+  const size_t thread_bytes =
+      entries.is_restored ? kMostBytesPerThread : std::min(earned(kAgePerOwnByte), kMostBytesPerThread);
+  return std::min(
+      share(std::min(thread_bytes * entries.threads, entries.limit_bytes / kLimitPerByte), entries.own_bytes),
+      share(earned(kAgePerGroupByte), entries.group_bytes));
+}
+
+Duration time_to_refill_memo(uint64_t group_bytes) { return 20ns * static_cast<int64_t>(group_bytes); }
+
 Duration parting_patience(Duration work, Duration unsaved, const SnapshotCost& last, uint64_t heap_bytes) {
   constexpr int kNegligibleParts = 20;
   if (unsaved < std::max<Duration>(1s, work / kNegligibleParts)) return {};

@@ -70,6 +70,19 @@ Duration lead_before_loss(const SnapshotCost& last, uint64_t heap_bytes);
 // From the end of one run until the next evaluates, if it goes back to a snapshot with such a largest part.
 Duration restore_time(uint64_t heap_bytes, size_t threads);
 
+struct MemoEntries {
+  size_t own_bytes = 0;    // That this node would save.
+  size_t group_bytes = 0;  // That all would, and that each would then file after a restore.
+  size_t limit_bytes = 0;
+  size_t threads = 1;
+  Duration age{};  // Of the run.
+  bool is_restored = false;
+};
+// The part of them that is worth saving. See Note [Saved memo entries].
+double share_of_memo_entries(const MemoEntries& entries);
+// What a restored run loses until its nodes have those entries again.
+Duration time_to_refill_memo(uint64_t group_bytes);
+
 // For how long a job that is to stop should wait for a last snapshot. `work` is all of its time so far, and
 // `unsaved` is the part of that which is in no snapshot.
 Duration parting_patience(Duration work, Duration unsaved, const SnapshotCost& last, uint64_t heap_bytes);

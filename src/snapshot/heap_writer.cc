@@ -117,7 +117,7 @@ std::optional<uint64_t> HeapWriter::find(Value value) const {
   return kRemoteSlab << 32 | found->second * sizeof(uint64_t);
 }
 
-size_t HeapWriter::write(blob::Output& out) {
+size_t HeapWriter::write(blob::Output& out, absl::FunctionRef<void()> more) {
   if (remotes_.size() * sizeof(uint64_t) > UINT32_MAX) throw Error("it has too many placeholders");
   size_t words = 0;
   std::vector<SlabSize> sizes(slabs_.numbers());
@@ -137,6 +137,7 @@ size_t HeapWriter::write(blob::Output& out) {
   const std::vector<FramePlan> frames = plan_frames(sizes);
   const size_t first_frame = write_frames(out, frames);
   const size_t first_lot = write_lots(out);
+  more();
   out.finish();
 
   last_.plain.clear();

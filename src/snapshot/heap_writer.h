@@ -4,6 +4,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <functional>
 #include <map>
@@ -41,9 +42,9 @@ class HeapWriter {
   // Whether it has found a value that has failed as lost.
   [[nodiscard]] bool has_loss() const { return has_loss_; }
 
-  // After the last trace(). It finishes the output. Returns the bytes that the objects and stacks take in
-  // memory.
-  size_t write(blob::Output& out);
+  // After the last trace(). It finishes the output, to which `more` may first add blobs. Returns the bytes
+  // that the objects and stacks take in memory.
+  size_t write(blob::Output& out, absl::FunctionRef<void()> more = [] {});
   // After that: what its lots weigh beyond those.
   [[nodiscard]] size_t spilled_bytes() const { return spilled_bytes_; }
 

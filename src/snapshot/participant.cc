@@ -102,6 +102,7 @@ void Participant::begin(const wire::Begin& order, Time now) {
   std::map<net::Peer, net::Peer> hosts;
   for (const wire::Host& host : order.hosts())
     hosts[net::Peer::from_bytes(host.writer())] = net::Peer::from_bytes(host.node());
+  is_restored_ = !hosts.empty();
   wire::Notice notice;
   wire::Loaded& loaded = *notice.mutable_loaded();
   host_.pause_for(now, [&] {
@@ -148,6 +149,7 @@ std::unique_ptr<Writing> Participant::start_writing(uint32_t epoch) {
   if (joiner_ && joiner_->is_done()) joiner_->drop_exports();
   Extras extras = host_.extras(output_bytes_);
   extras.epoch = epoch;
+  extras.is_restored = is_restored_;
   if (std::exchange(must_trace_all_, false)) last_.plain.clear();
   const auto write = [&](const blob::Sink& sink) {
     if (joiner_ && !joiner_->is_done()) throw Error("the last one is still being restored");

@@ -70,6 +70,7 @@ class Participant {
 
   Arrivals arrivals_{run_};
   std::optional<graph::CrossingsJoiner> joiner_;
+  bool is_restored_ = false;
   bool is_joining_ = false;
   bool is_held_ = false;
   bool may_release_ = false;

@@ -48,6 +48,7 @@ simulation_test(simulation_eager_idioms SWITCHES +eager,+audit --seeds 120 --sha
 simulation_test(simulation_eager_memos SWITCHES +eager,+audit --seeds 72 --shapes memos)
 simulation_test(simulation_overflow SWITCHES +overflow --seeds 70 --faults rollbacks)
 simulation_test(simulation_annexes SWITCHES +annexes --seeds 70 --faults rollbacks)
+simulation_test(simulation_lean_parts SWITCHES +lean_parts --seeds 70 --faults rollbacks-and-any)
 simulation_test(simulation_streams --seeds 110 --shapes streams)
 simulation_test(simulation_effects --seeds 100 --faults rollbacks-and-any --shapes effects)
 simulation_test(simulation_charts --seeds 80 --shapes charts)

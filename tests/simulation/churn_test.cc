@@ -1,6 +1,9 @@
 // What the deaths and notices of nodes other than the root cost a job, in virtual time.
 #include <gmock/gmock.h>
 
+#include <random>
+
+#include "graph/snapshots/crossings.h"
 #include "simulation/repairs_only.h"
 #include "simulation/snapshot_site.h"
 
@@ -96,6 +99,28 @@ INSTANTIATE_TEST_SUITE_P(
         Case{"LazyHeap", "bench/workloads/bigheap/Main.hs", {"10000", "6", "1", "5"}, 10ms, 1.5, 1.25}),
     [](const auto& info) { return info.param.name; });
 
+// By hand: see docs/testing.md.
+TEST(Deaths, DISABLED_OfOneInAThousandNodesEvery86SecondsAddUnderATenth) {
+  const Program program = workload("queens", {"15", "5"});
+  const auto seconds_with = [&](bool has_deaths) {
+    Trial trial(program, 1000, 30ms);
+    std::mt19937 chance(1);
+    int deaths = 0;
+    for (; has_deaths && !trial.run_until_answered(trial.network().now() + 86s); ++deaths) {
+      size_t victim = trial.root().value();
+      while (deaths != 1 && (trial.node(victim) == nullptr || victim == trial.root()))
+        victim = chance() % trial.size();
+      kill(trial, victim);
+      trial.start_node(trial.size());
+    }
+    const double time = seconds(trial.finish());
+    fmt::print("{:.1f} s, with {} deaths and {} rollbacks\n", time, deaths, rollbacks(trial));
+    EXPECT_EQ(trial.answer(), program.evaluate());
+    return time;
+  };
+  EXPECT_LT(seconds_with(true), 1.1 * seconds_with(false));
+}
+
 TEST(Deaths, OfANodeWithOnlyShortSparksAreRepaired) {
   const Program program = hoards(1, 400, 1, 20'000);
   Trial trial(program, 4, 1ms);
@@ -176,6 +201,78 @@ TEST(Pauses, ANodeThatHadOnlyOneWorksAgain) {
   trial.finish();
   EXPECT_EQ(rollbacks(trial), 1);
   EXPECT_EQ(trial.stats().nodes_used(), 4);
+}
+
+TEST(Pauses, ANodeThatHasHadOneIsNotMadeTheRoot) {
+  for (size_t steps = 1; steps < 4; ++steps) {
+    Trial trial(rounds(), 4, 10ms);
+    trial.network().run_for(5s);
+    const size_t victim = (trial.root().value() + steps) % 4;
+    trial.network().pause(trial.address(victim));
+    trial.network().run_for(3s);
+    trial.network().resume(trial.address(victim));
+    trial.network().run_for(3s);
+    ASSERT_TRUE(trial.node(victim)->node().jobs().empty());
+    kill(trial, trial.root().value());
+    trial.network().run_for(3s);
+    EXPECT_NE(trial.root().value(), victim);
+  }
+}
+
+// Each node saves a quarter of the table, and gets the rest from the others.
+TEST(Deaths, OfTheRootCostALargeMemoTableFewEntries) {
+  const Program program = program_at("bench/memo/ones/Main.hs", {"4000", "28", "12"});
+  const auto entries = [](const Trial& trial) { return store::counter(trial.stats(), "memo_entries_made"); };
+  Trial clean(program, 4, 2ms);
+  const Duration time = clean.finish();
+  ASSERT_GT(entries(clean), 50'000);
+  Trial trial(program, 4, 2ms);
+  ASSERT_FALSE(trial.run_until_answered(trial.network().now() + time * 2 / 3));
+  trial.start_node(trial.size());
+  kill(trial, trial.root().value());
+  trial.finish();
+  EXPECT_EQ(trial.answer(), clean.answer());
+  EXPECT_EQ(rollbacks(trial), 1);
+  EXPECT_LT(entries(trial), 0.45 * entries(clean));  // It counts only those of the last run.
+}
+
+TEST(Notices, LeaveASharedLazyArrayOneArray) {
+  const Program program = workload("memo", {"17000", "12", "600", "10", "1"});
+  Trial clean(program, 4, 2ms);
+  const Duration time = clean.finish();
+  Trial trial(program, 4, 2ms);
+  for (int turn = 0; turn < 4; ++turn) {
+    ASSERT_FALSE(trial.run_until_answered(trial.network().now() + time / 6));
+    trial.start_node(trial.size());
+    drain(trial, {trial.root().value()});
+  }
+  trial.finish();
+  const auto bytes = [](const Trial& run) { return store::counter(run.stats(), "snapshot_bytes"); };
+  EXPECT_EQ(trial.answer(), clean.answer());
+  EXPECT_EQ(rollbacks(trial), 4);
+  EXPECT_LT(bytes(trial), 1.7 * bytes(clean));
+}
+
+// The maker's recipes keep its shards of earlier rounds.
+TEST(LeanParts, AreSmallerAndOutliveTwoDeaths) {
+  const Program program = program_at("bench/tables/visited/Main.hs", {"4", "12"});
+  const Answer answer = program.evaluate();
+  const auto bytes_with = [&](Switch::Setting setting) {
+    graph::kLeanParts.set(setting);
+    Trial trial(program, 4, 10ms);
+    for (const bool is_root : {true, false}) {
+      EXPECT_FALSE(trial.run_until_answered(trial.network().now() + 10s));
+      kill(trial, is_root ? trial.root().value() : other_node(trial));
+      trial.start_node(trial.size());
+    }
+    trial.finish();
+    graph::kLeanParts.set(Switch::Setting::kDefault);
+    EXPECT_EQ(trial.answer(), answer);
+    EXPECT_EQ(rollbacks(trial), 2);
+    EXPECT_EQ(trial.stats().restarts(), 0);
+    return store::counter(trial.stats(), "snapshot_bytes");
+  };
+  EXPECT_LT(bytes_with(Switch::Setting::kOn), 0.9 * bytes_with(Switch::Setting::kOff));
 }
 
 TEST(Notices, InTheMiddleOfATablesRoundCostLessThanThatRound) {

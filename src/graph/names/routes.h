@@ -136,6 +136,8 @@ class Routes {
   void end_collection(const heap::Collector& collector);
   // Whether a recipe pinned more at the last major collection than at the one before.
   [[nodiscard]] bool has_rising_recipe() const { return has_rising_recipe_; }
+  // What only recipes kept at the last major collection.
+  [[nodiscard]] size_t pinned_bytes() const { return pinned_bytes_; }
 
  private:
   struct Recipe {

@@ -9,13 +9,18 @@
 //                '-- its message was in flight, or its node had no part -----> its recipe, or else its route
 //
 // Each import keeps the ways of its route that start from this node. No address outlives a run, but that of a
-// tree (see Note [Tree recipes]), which must be one on all nodes before any task runs. It keeps its slot, at
-// the new root, which gives out none that an earlier root has.
+// tree (see Note [Tree recipes]) or a long array of the root's, which must be one on all nodes before any is
+// asked for. It keeps its slot, at the new root, which gives out none that an earlier root has.
 //
 // Note [Loans that were lent on]
 // A lender's import may lead to its borrower's own import of the same thunk. If that was on its way back at
 // the cut, they form a cycle. So one loan leads to another only in one order of the nodes, which begins with
 // the thunk's origin. Any other lender takes its recipe.
+//
+// Note [Lean parts]
+// A sound snapshot has every value that it names, so only a later death needs the recipe of such a value. But
+// recipes can keep as much again as the tasks do: all of a table's earlier rounds, at its maker. If they keep
+// much, a part leaves those out. A run from it then goes back again where it might have repaired.
 //
 // Note [Guards]
 // Any part but the root's may lack a value, since its lender runs a loan again if that fails. A plain link
@@ -35,6 +40,7 @@
 #include <tuple>
 
 #include "base/bytes.h"
+#include "base/switch.h"
 #include "graph/names/address.h"
 #include "graph/snapshots/crossings_format.h"
 #include "graph/snapshots/innards.h"
@@ -42,6 +48,13 @@
 #include "net/peer.h"
 
 namespace lazuli::graph {
+
+// See Note [Lean parts]. Forced on, every part is lean.
+inline Switch kLeanParts{"lean_parts", true};
+
+// See Note [Shared arrays].
+enum class ArrayRole : uint8_t { kOriginal, kCopy, kLazyCopy };
+bool is_long_array(Value value);
 
 // It changes nothing.
 class CrossingsWriter final : private Exports {
@@ -72,6 +85,7 @@ class CrossingsWriter final : private Exports {
 
   Innards heap_;
   Keep keep_;
+  bool is_lean_;
   ByteWriter constants_;
   ByteWriter trees_;
   ByteWriter exports_;
@@ -101,6 +115,8 @@ class CrossingsJoiner {
   // other one's node. The first may be followed by a collection, before any part is added.
   void export_lot(const net::Peer& writer, uint64_t lot, Value receipt, const net::Peer& host);
   void import_lot(const net::Peer& writer, uint64_t lot, Value stand_in, const net::Peer& annex);
+  // After add_part(), for one that had that address.
+  void add_array(Value array, const net::Peer& origin, uint64_t slot, ArrayRole role, bool is_roots);
   void join_here();
   // Once every host has done so.
   void join_others();
@@ -135,6 +151,7 @@ class CrossingsJoiner {
     Name name;
     Sort takes = Sort::kImport;
     std::optional<net::Peer> annex;  // It has the export, in place of the exporter's host.
+    std::optional<ArrayRole> array;  // `stand_in` is then that array, and needs only an address.
   };
 
   struct Tree {
@@ -153,6 +170,8 @@ class CrossingsJoiner {
 
   void read_trees(ByteReader in, std::span<const net::Peer> peers, std::span<const Value> values);
   void join_trees();
+  // Returns whether the array has that address now.
+  bool bind_array(Value array, Address address);
   std::vector<Value> read_links(ByteReader in, std::span<const Value> values);
   void note_loan(Import& import, const net::Peer& lender);
   Neighbour& meet(const net::Peer& host);
@@ -165,6 +184,8 @@ class CrossingsJoiner {
   Address offer(Value value, PeerId reader);
   void answer(const net::Peer& asker, ByteReader& in);
   void on_answer(const net::Peer& host, ByteReader& in);
+  // The source holds that address for this node.
+  void name_copy(const Import& import, Address address, PeerId source);
   // Without a value, it falls back on its route.
   void settle(Import& import, std::optional<Value> value);
 
@@ -174,6 +195,7 @@ class CrossingsJoiner {
   absl::flat_hash_map<Name, Export> exports_;
   std::vector<Import> imports_;
   std::vector<Tree> trees_;  // They are kept until the root has said whether it needs them.
+  std::vector<std::pair<heap::Handle, uint64_t>> root_arrays_;  // With their slots, until join_here().
   size_t parts_ = 0;
   size_t root_imports_ = 0;  // The first so many are of the root's part.
   std::map<net::Peer, Neighbour> neighbours_;

@@ -1,6 +1,7 @@
 // A message is an ask or an answer, and says whether no ask will follow it. An ask then has, for each import,
 // its number, the Sort that it takes and its export's name. The answer has the number, a Finding, and any
 // address.
+#include "graph/codec/packet.h"
 #include "graph/hints/copies/copying.h"
 #include "graph/names/tables.h"
 #include "graph/snapshots/crossings.h"
@@ -11,7 +12,9 @@ namespace {
 
 constexpr size_t kImportsInAnAsk = 8192;
 
-constexpr uint64_t kLotSort = UINT64_MAX;  // Of an ExportName.
+// Of an ExportName.
+constexpr uint64_t kLotSort = UINT64_MAX;
+constexpr uint64_t kArraySort = UINT64_MAX - 1;
 
 enum Step : uint8_t { kAsk, kAnswer };
 enum Finding : uint8_t { kNothing, kEvaluated, kUnevaluated };
@@ -23,6 +26,11 @@ const auto& item(const Items& items, uint64_t index) {
 }
 
 }  // namespace
+
+bool is_long_array(Value value) {
+  return value.is_evaluated() && !value.is_immediate() && value.kind() == Kind::Array &&
+         value.header().low() >= kLeastLazyArrayLength;
+}
 
 CrossingsJoiner::CrossingsJoiner(Innards heap, std::map<net::Peer, net::Peer> hosts, Send send)
     : heap_(std::move(heap)), hosts_(std::move(hosts)), send_(std::move(send)) {
@@ -81,6 +89,37 @@ void CrossingsJoiner::import_lot(const net::Peer& writer, uint64_t lot, Value st
                       .role = kValueImport,
                       .name = {writer, writer, lot, kLotSort},
                       .annex = annex});
+}
+
+void CrossingsJoiner::add_array(Value array, const net::Peer& origin, uint64_t slot, ArrayRole role,
+                                bool is_roots) {
+  // It may have been spilled as it was loaded.
+  if (!is_long_array(array)) return;
+  heap::Heap& heap = heap_.tables.heap;
+  const Name name{origin, origin, slot, kArraySort};
+  if (is_roots) root_arrays_.emplace_back(heap::Handle(heap, array), slot);
+  if (role == ArrayRole::kOriginal) {
+    exports_[name] = {{heap, array}};
+  } else if (!is_roots || role == ArrayRole::kLazyCopy) {
+    imports_.push_back(
+        {.stand_in = {heap, array}, .route = {heap, {}}, .role = kValueImport, .name = name, .array = role});
+  }
+}
+
+bool CrossingsJoiner::bind_array(Value array, Address address) {
+  Directory& directory = heap_.tables.directory;
+  if (!is_long_array(array) || directory.find(array) != directory.find(address)) return false;
+  if (directory.find(address) == kNoEntry) directory.bind(address, array);
+  return true;
+}
+
+// Only a lazy copy keeps its hold: see Note [Copies of thunks].
+void CrossingsJoiner::name_copy(const Import& import, Address address, PeerId source) {
+  const Value array = import.stand_in.get();
+  const bool is_held =
+      address.origin == source && bind_array(array, address) && import.array == ArrayRole::kLazyCopy;
+  heap_.copying.thunks.keep({array, address, source}, is_held);
+  if (is_held) heap_.tables.directory.add_reader(heap_.tables.directory.find(address), source);
 }
 
 // See Note [Loans that were lent on]. A spark's name shows that its borrower really has it.
@@ -163,6 +202,8 @@ bool CrossingsJoiner::is_lent_selector(const Import& import) const {
 
 void CrossingsJoiner::join_here() {
   join_trees();
+  for (const auto& [array, slot] : std::exchange(root_arrays_, {}))
+    bind_array(array.get(), {heap_.tables.links.id_of(heap_.tables.options.root), slot});
   for (size_t number = 0; number < imports_.size(); ++number) {
     Import& import = imports_[number];
     const auto host = hosts_.find(std::get<0>(import.name));
@@ -216,6 +257,7 @@ void CrossingsJoiner::settle(Import& import, std::optional<Value> value) {
   const std::optional<Value> recipe = lent_thunk(import);
   const Value stand_in = std::exchange(import.stand_in, {}).get();
   const Value route = std::exchange(import.route, {}).get();
+  if (import.array) return;
   if (value && follow(*value) != stand_in) return tables.machine.resolve(stand_in, *value);
 
   if (!recipe || *recipe == stand_in)
@@ -302,6 +344,8 @@ void CrossingsJoiner::on_answer(const net::Peer& host, ByteReader& in) {
   Tables& tables = heap_.tables;
   const PeerId source = tables.links.id_of(host);
   const bool will_not_ask = in.byte() != 0;
+  // The writer met them in about the order in which a reader will.
+  Frontier frontier;
   while (!in.done()) {
     const uint64_t number = in.varint();
     const uint8_t finding = in.byte();
@@ -313,6 +357,9 @@ void CrossingsJoiner::on_answer(const net::Peer& host, ByteReader& in) {
     }
     Import& import = imports_[number];
     if (!address.is_valid()) {
+      settle(import, std::nullopt);
+    } else if (import.array) {
+      name_copy(import, address, source);
       settle(import, std::nullopt);
     } else if (const Entry entry = tables.directory.find(address); entry != kNoEntry) {
       tables.placeholders.release(source, address);
@@ -328,9 +375,11 @@ void CrossingsJoiner::on_answer(const net::Peer& host, ByteReader& in) {
           import.route.get());
       tables.placeholders.set_hold(record, source, address);
       tables.directory.bind(address, record.remote);
+      frontier.members.push_back(Placeholders::id(record));
       settle(import, record.remote);
     }
   }
+  tables.placeholders.add_frontier(std::move(frontier));
   if (const auto found = neighbours_.find(host); found != neighbours_.end() && found->second.unanswered > 0) {
     --found->second.unanswered;
     found->second.has_asked = found->second.has_asked || will_not_ask;

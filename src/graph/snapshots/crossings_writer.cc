@@ -10,7 +10,20 @@ namespace lazuli::graph {
 
 using Role = Placeholder::Role;
 
-CrossingsWriter::CrossingsWriter(Innards heap, Keep keep) : heap_(std::move(heap)), keep_(std::move(keep)) {
+namespace {
+
+bool should_be_lean(const Tables& tables) {
+  constexpr size_t kNegligibleBytes = size_t{4} << 20;
+  constexpr size_t kLivePerPinned = 8;
+  if (kLeanParts.setting() != Switch::Setting::kDefault) return static_cast<bool>(kLeanParts);
+  return tables.routes.pinned_bytes() >
+         std::max(kNegligibleBytes, tables.heap.statistics().live_bytes / kLivePerPinned);
+}
+
+}  // namespace
+
+CrossingsWriter::CrossingsWriter(Innards heap, Keep keep)
+    : heap_(std::move(heap)), keep_(std::move(keep)), is_lean_(should_be_lean(heap_.tables)) {
   const Tables& tables = heap_.tables;
   if (tables.options.self == tables.options.root) {
     std::map<uint32_t, Value> constants;
@@ -129,7 +142,7 @@ void CrossingsWriter::add_import(Value remote) {
 
 void CrossingsWriter::add_import(ImportRole role, Value route, PeerId exporter, ExportName name) {
   const bool has_name = role == kConstantImport || exporter != kNoPeer;
-  const uint64_t route_number = add_route(route);
+  const uint64_t route_number = is_lean_ && role == kValueImport && has_name ? 0 : add_route(route);
   imports_.byte(has_name ? role : kRouteImport);
   imports_.varint(route_number);
   write_peer(imports_, has_name ? exporter : kSelf);

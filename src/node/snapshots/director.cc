@@ -49,6 +49,14 @@ size_t home_of(const store::SnapshotPart& part, const std::vector<net::Peer>& no
          nodes.begin();
 }
 
+// The counters have only the peak of the fullest node.
+uint64_t fullest_bytes_in(const store::Stats& own, const store::Stats& all) {
+  const double share_of_peak =
+      store::counter(all, "live_bytes") / std::max(static_cast<double>(all.peak_live_bytes()), 1.0);
+  return static_cast<uint64_t>(std::max(store::counter(own, "live_bytes"),
+                                        share_of_peak * store::counter(all, "max_node_live_bytes")));
+}
+
 store::Snapshot outline_of(const store::Snapshot& snapshot) {
   store::Snapshot outline;
   for (const store::SnapshotPart& part : snapshot.parts()) (*outline.add_parts() = part).clear_bytes();
@@ -409,9 +417,9 @@ void Director::announce(uint32_t epoch) {
 }
 
 void Director::on_counted(const store::Stats& own, const store::Stats& all, Time now) {
-  fullest_bytes_ =
-      std::max(fullest_bytes_, static_cast<uint64_t>(store::counter(all, "max_node_live_bytes")));
-  note_counters(all);
+  const uint64_t bytes = fullest_bytes_in(own, all);
+  fullest_bytes_ = has_just_begun(now) ? std::max(fullest_bytes_, bytes) : bytes;
+  note_counters(own, all);
   const auto use_in = [](const store::Stats& stats) {
     return policy::SlowRoot::Use{store::counter(stats, "core_seconds_wanted"),
                                  store::counter(stats, "core_seconds_had")};
@@ -447,7 +455,10 @@ Time Director::next_cut(Time now) const {
       least ? std::max(*least, age / kAgeParts)
             : policy::snapshot_interval(age, cost_, fullest_bytes_, departures_.record(now));
   const Time usual = std::max(earliest_cut_, cut_at_ + interval * back_off_);
-  const Time due = departures_.earliest_cut(least ? usual : std::min(usual, last_chance()));
+  // One that came a little before the last chance would leave no time for that.
+  const Time chance = least ? kNever : last_chance();
+  const Time due =
+      departures_.earliest_cut(std::max(rested_since_, chance < usual + interval / 2 ? chance : usual));
   return std::min(due, latest_cut());
 }
 

@@ -41,6 +41,8 @@ class Director {
   [[nodiscard]] bool has_source() const { return !source_.parts().empty(); }
   // It has yet to let the run go on, and may never.
   [[nodiscard]] bool is_restoring() const { return state_ < State::kResting || load_obstacle_.has_value(); }
+  // Its hosts may still be sending each other what they have loaded. See Note [Saved memo entries].
+  [[nodiscard]] bool is_refilling_memo(const store::Stats& all, Time now) const;
   // It has gone back to a doubtful snapshot though there is an older one, and has taken no sound one since.
   [[nodiscard]] bool is_in_doubt() const { return is_in_doubt_; }
   // It was to resume another job, and can use none of its snapshots.
@@ -131,8 +133,11 @@ class Director {
   [[nodiscard]] Time end_of_wait_for_lull() const;
 
   // These are in director_losses.cc.
+  // The counters of its hosts may not yet show their parts.
+  [[nodiscard]] bool has_just_begun(Time now) const;
   void hear_departures(Time now);
-  void note_counters(const store::Stats& all);
+  void note_counters(const store::Stats& own, const store::Stats& all);
+  [[nodiscard]] Duration stake_of(Duration reported, Time now) const;
   void weigh_losses(Time now);
   [[nodiscard]] Duration work_so_far(Time now) const;
   [[nodiscard]] std::optional<Duration> price_of_going_back(Time now) const;
@@ -215,6 +220,7 @@ class Director {
   // Of the oldest call of a kernel, which no snapshot holds: now, and at the newest sound one.
   Duration call_age_{};
   Duration sound_call_age_{};
+  std::optional<Duration> longest_spark_;  // Unless nodes other than the root have made any.
   double spares_lost_ = 0;
   bool has_met_dead_end_ = false;
   std::string recalled_since_;

@@ -10,7 +10,6 @@
 namespace lazuli::node {
 namespace {
 
-// The counters of a host do not show its part at once.
 constexpr Duration kTimeToCount = 4 * JobTree::kPulseInterval;
 constexpr int kMostCutsForNotice = 4;
 
@@ -24,10 +23,12 @@ bool can_be_read(const store::SnapshotPart& part, const std::vector<net::Peer>& 
 
 }  // namespace
 
+bool Director::has_just_begun(Time now) const { return evaluates_since_ > now - kTimeToCount; }
+
 void Director::hear_departures(Time now) {
   for (wire::Departure& news : gathering_.take_departures()) {
     const bool has_just_loaded =
-        evaluates_since_ > now - kTimeToCount && std::ranges::count(spec_.restore().hosts(), news.node()) > 0;
+        has_just_begun(now) && std::ranges::count(spec_.restore().hosts(), news.node()) > 0;
     if (has_just_loaded) news.set_stake_seconds(std::numeric_limits<double>::infinity());
     if (news.wants_cut() == 0) {
       departures_.on_missing(news, now);
@@ -42,7 +43,22 @@ void Director::hear_departures(Time now) {
   }
 }
 
-void Director::note_counters(const store::Stats& all) {
+bool Director::is_refilling_memo(const store::Stats& all, Time now) const {
+  constexpr Duration kLongestRefill = 10s;
+  return is_restored() && now - evaluates_since_ < kLongestRefill &&
+         store::counter(all, "memo_entries_read") > 0;
+}
+
+Duration Director::stake_of(Duration reported, Time now) const {
+  if (longest_spark_ && policy::lives_in_memo_tables(gathering_.own_summary().memo_bytes(), heap_bytes_))
+    reported = std::min(reported, *longest_spark_);
+  return policy::stake_of(reported, work_so_far(now));
+}
+
+void Director::note_counters(const store::Stats& own, const store::Stats& all) {
+  longest_spark_ = all.sparks_created() == own.sparks_created()
+                       ? std::optional(bounded_duration(store::counter(all, "max_task_seconds")))
+                       : std::nullopt;
   repairs_ = all.repairs();
   call_age_ = bounded_duration(store::counter(all, "max_kernel_call_seconds"));
   const double spares_lost = store::counter(all, "table_spares_lost");
@@ -64,7 +80,8 @@ std::optional<Duration> Director::price_of_going_back(Time now) const {
   const uint64_t largest_bytes =
       std::ranges::max_element(fallback_.parts(), {}, &store::SnapshotPart::heap_bytes)->heap_bytes();
   return work_so_far(now) - sound_work_ + sound_call_age_ + placement.wait +
-         policy::restore_time(largest_bytes, cost_.threads);
+         policy::restore_time(largest_bytes, cost_.threads) +
+         policy::time_to_refill_memo(gathering_.own_summary().memo_bytes());
 }
 
 // A snapshot that is being committed has every part, and may be the one to go back to.
@@ -82,7 +99,7 @@ void Director::weigh_losses(Time now) {
     return recall("a shard of a table was lost, and so was its spare");
   if (!loss_) return;
   const Departures::Loss loss = *std::exchange(loss_, std::nullopt);
-  const Duration stake = policy::stake_of(loss.stake, work);
+  const Duration stake = stake_of(loss.stake, now);
   spdlog::debug("{} nodes are lost, with {:.2f} s at stake, and going back costs {:.2f} s", loss.nodes.size(),
                 seconds(stake), seconds(price.value_or(Duration::max())));
   if (price && policy::should_go_back(stake, *price, departures_.record(now).futile_runs)) {
@@ -136,7 +153,7 @@ bool Director::answer_notices(bool is_committed, Time now) {
     gathering_.ask_for_cut();
     return false;
   }
-  const Duration stake = policy::stake_of(std::exchange(leaving_stake_, {}), work_so_far(now));
+  const Duration stake = stake_of(std::exchange(leaving_stake_, {}), now);
   const std::optional<Duration> price = price_of_going_back(now);
   if (price && policy::should_go_back(stake, *price, /*futile_runs=*/0)) {
     recalled_since_ = "a node gave notice, and handed its work over";

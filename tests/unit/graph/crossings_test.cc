@@ -6,7 +6,6 @@
 #include <deque>
 
 #include "graph/names/tables.h"
-#include "simulation/known_bug.h"
 #include "unit/graph/heaps.h"
 
 namespace lazuli::graph {
@@ -74,8 +73,7 @@ TEST(Crossings, UnreadElementsStillComeManyAtATimeAfterARestore) {
   Heaps after(2, 0, {kSpark}, /*has_regions=*/false);
   const heap::Handle restored = restore(before, array.get(), after);
   EXPECT_LT(round_trips_to_read(before[1], array), kLength / 100);
-  const uint64_t round_trips = round_trips_to_read(after[1], restored);
-  KNOWN_BUG(EXPECT_LT(round_trips, kLength / 100), "round_trips");
+  EXPECT_LT(round_trips_to_read(after[1], restored), kLength / 100);
 }
 
 // The borrower's selector has become its field, which must not get the selector's recipe.

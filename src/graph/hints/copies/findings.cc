@@ -79,7 +79,30 @@ std::vector<Digest> Findings::names_of(std::span<const Value> objects) {
     names.push_back(Digest::of(Digest::Of::kName, out.view()));
     names_.add(object, names.back());
   }
+  for (const Digest name : names) note_variable(name);
   return names;
+}
+
+void Findings::name_variable(Value object, Digest given) {
+  name(object, given);
+  note_variable(given);
+}
+
+void Findings::note_variable(Digest name) {
+  constexpr size_t kMostVariables = 1 << 14;
+  if (variable_names_.size() < kMostVariables) variable_names_.insert(name);
+}
+
+std::vector<std::pair<Digest, Value>> Findings::named_variables() const {
+  std::vector<std::pair<Digest, Value>> all;
+  if (variable_names_.empty()) return all;
+  const auto visit = [&](Value object, Digest name) {
+    if (variable_names_.contains(name)) all.emplace_back(name, object);
+  };
+  names_.for_each(visit);
+  for (const auto& [object, name] : new_names_) visit(object, name);
+  std::ranges::sort(all, {}, &std::pair<Digest, Value>::first);
+  return all;
 }
 
 std::optional<Value> Findings::intercept(Value thunk, Header header) {

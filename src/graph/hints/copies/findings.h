@@ -48,6 +48,11 @@ class Findings : private machine::Interceptor, private heap::Roots {
   void name(Value copy, Address address);
   // For the variables of a lazy array: the names that they have, or new ones. In a pause.
   std::vector<Digest> names_of(std::span<const Value> objects);
+  // For one that has come with its name.
+  void name_variable(Value object, Digest name);
+  // These two are for a snapshot, in a pause. The first is in the order of the names.
+  [[nodiscard]] std::vector<std::pair<Digest, Value>> named_variables() const;
+  [[nodiscard]] const absl::btree_set<CodeNumber>& shared_codes() const { return shared_; }
 
   EntryExchange& exchange() { return exchange_; }
   EntryValues& values() { return values_; }
@@ -83,6 +88,7 @@ class Findings : private machine::Interceptor, private heap::Roots {
   bool is_claimed(Digest key, Time now);
   // Returns false if it is still under way.
   bool close(const Open& open, bool has_claim, EntryBatch& batch);
+  void note_variable(Digest name);
   void take_new_names();
   void name_keyless(std::vector<Value> objects);
   void end_waits(Time now);
@@ -98,6 +104,7 @@ class Findings : private machine::Interceptor, private heap::Roots {
   ObjectNames names_;  // Changed only in a pause.
   std::vector<std::pair<Value, Digest>> new_names_;
   uint64_t names_made_ = 0;
+  absl::btree_set<Digest> variable_names_;  // The first so many.
   std::vector<Finder> finders_;
 
   SpinLock lock_;                                                    // For the next three.

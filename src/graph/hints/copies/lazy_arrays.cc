@@ -317,7 +317,8 @@ void LazyArrays::receive(Value array, Address address, Entry entry, const Image&
     index = end;
   }
   read_until(elements.size());
-  for (size_t i = 0; i < image.names.size(); ++i) findings_.name(image.variables.pointer(i), image.names[i]);
+  for (size_t i = 0; i < image.names.size(); ++i)
+    findings_.name_variable(image.variables.pointer(i), image.names[i]);
 }
 
 }  // namespace lazuli::graph

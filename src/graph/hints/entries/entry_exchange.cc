@@ -26,7 +26,21 @@ bool EntryExchange::is_used_elsewhere() const {
 }
 
 uint8_t EntryExchange::flags() const {
-  return (has_had_use_ && account_.wants ? kWants : 0) | (has_use_ ? kHasUse : 0);
+  return (has_had_use_ && account_.wants ? kWants : 0) | (has_use_ ? kHasUse : 0) |
+         (restored_.any() ? kIsRestored : 0);
+}
+
+WriteOnceTable::ShardSet EntryExchange::shards_to_save() const {
+  size_t savers = 1;
+  size_t place = 0;
+  for (const auto& [peer, member] : members_) {
+    if ((member.flags & kHasUse) == 0) continue;
+    ++savers;
+    if (peer < options_.self) ++place;
+  }
+  WriteOnceTable::ShardSet shards = owes_entries_ ? restored_ : WriteOnceTable::ShardSet();
+  for (size_t shard = place; shard < shards.size(); shard += savers) shards.set(shard);
+  return shards;
 }
 
 void EntryExchange::send(const net::Peer& to, Subject subject, std::string_view body) {
@@ -69,7 +83,12 @@ void EntryExchange::on_letter(const net::Peer& from, std::string_view letter) {
     default:
       throw Error("malformed graph message: a letter on an unknown subject");
   }
-  if (const auto member = members_.find(from); member != members_.end()) member->second.flags = its_flags;
+  if (const auto found = members_.find(from); found != members_.end()) {
+    Member& member = found->second;
+    member.flags = its_flags;
+    // It gets the rest from those that have loaded it.
+    if (member.owed && (its_flags & flags() & kIsRestored) != 0) member.owed->skipped = ~restored_;
+  }
 }
 
 void EntryExchange::file(std::string_view batch, Time now) {
@@ -81,9 +100,11 @@ void EntryExchange::file(std::string_view batch, Time now) {
 }
 
 void EntryExchange::meet(const net::Peer& peer) {
-  const Member member{.owed = is_source_ ? std::optional(WriteOnceTable::Cursor{}) : std::nullopt};
+  Member member;
+  if (restored_.any()) member.owed = {.skipped = ~restored_};
+  if (is_source_) member.owed.emplace();
   if (peer == options_.self || !members_.try_emplace(peer, member).second) return;
-  owes_entries_ = owes_entries_ || is_source_;
+  owes_entries_ = owes_entries_ || member.owed;
   send(peer, Subject::kEntries);
 }
 
@@ -110,6 +131,9 @@ void EntryExchange::on_peer_lost(const net::Peer& peer) {
 }
 
 void EntryExchange::weigh(Time now) {
+  // The hosts have met by then, and the root has what any later member needs.
+  constexpr Duration kTimeToMeet = 5s;
+  if (!owes_entries_ && now >= made_at_ + kTimeToMeet) restored_.reset();
   if (now >= weighed_at_ + policy::kWeighingInterval) {
     read_.elapsed = now - std::exchange(weighed_at_, now);
     account_ = policy::weigh_entries(account_, std::exchange(read_, {}));

@@ -69,6 +69,9 @@ class EntryExchange {
   [[nodiscard]] bool is_used_elsewhere() const;
   // Whether it is sent entries, or any other node wants its own.
   [[nodiscard]] bool is_active() const;
+  // This node has loaded those from a snapshot, and owes them to the others. See Note [Saved memo entries].
+  void set_restored(WriteOnceTable::ShardSet shards) { restored_ = shards; }
+  [[nodiscard]] WriteOnceTable::ShardSet shards_to_save() const;
   // These two take a letter without its heading, and throw Error on malformed input.
   void on_letter(const net::Peer& from, std::string_view letter);
   // If a node without the table answered any other, two that have no use for it could revive it in turn.
@@ -86,7 +89,7 @@ class EntryExchange {
  private:
   // A letter's heading is followed by these two.
   enum class Subject : uint8_t { kEntries, kGreeting, kGroup, kFarewell };
-  enum Flags : uint8_t { kWants = 1, kHasUse = 2 };
+  enum Flags : uint8_t { kWants = 1, kHasUse = 2, kIsRestored = 4 };
 
   struct Member {
     uint8_t flags = kWants;
@@ -107,6 +110,7 @@ class EntryExchange {
   WriteOnceTable& table_;
   const std::string heading_;
   const bool is_source_;
+  WriteOnceTable::ShardSet restored_;
 
   SpinLock lock_;  // For the outbox.
   std::string outbox_;

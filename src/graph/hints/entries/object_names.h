@@ -28,6 +28,13 @@ class ObjectNames {
   }
   // Of two names it keeps the lesser, as every node does.
   void add(Value object, Digest name) { add(heap_.is_young(object) ? young_ : old_, object, name); }
+  // Calls `visit` with each object and its name, in no order.
+  template <typename Visit>
+  void for_each(const Visit& visit) const {
+    for (const Map* map : {&young_, &old_}) {
+      for (const auto& [bits, name] : *map) visit(Value{bits}, name);
+    }
+  }
   void clear() {
     Map().swap(young_);
     Map().swap(old_);

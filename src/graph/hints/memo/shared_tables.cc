@@ -33,6 +33,7 @@ SharedTables::Shared& SharedTables::share(std::string_view name) {
   shared.exchange =
       std::make_unique<EntryExchange>(tables_.options, tables_.host, tables_.counters, shared.table->entries,
                                       heading.take(), /*is_maker=*/maker == tables_.options.self);
+  shared.exchange->set_restored(shared.table->restored_shards);
   // The maker cannot tell that its function has left it.
   if (tables_.options.self == tables_.options.root && maker != tables_.options.self &&
       std::ranges::binary_search(nodes_, maker))
@@ -77,6 +78,7 @@ Time SharedTables::push(Time now) {
     empty_outboxes(shared, now);
     shared.exchange->set_use(shared.table->is_held);
     if (const Time next = shared.exchange->push(now); next != kNever) push_at_ += next - now;
+    shared.table->shards_to_save = shared.exchange->shards_to_save();
   }
   has_sent_ = push_at_ != now;
   push_at_ += policy::kRestPerTable * (std::ssize(shared_) - 1);
