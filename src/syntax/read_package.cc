@@ -38,11 +38,20 @@ class Walk {
           throw Error("{} is a link to nothing, and could stand for modules", path.string());
         if (entry.is_directory()) enter(path, name + ".");
       } else if ((path.extension() == ".hs" || path.extension() == ".lhs") && name != "Main" &&
-                 read_module(path, lookup_).summary.name != "Main") {
+                 !holds_main(path)) {
         names_.push_back(name);
       }
     }
     open_.erase(real);
+  }
+
+  // One that cannot be read gives its error with those of the other modules.
+  [[nodiscard]] bool holds_main(const fs::path& path) const {
+    try {
+      return read_module(path, lookup_).summary.name == "Main";
+    } catch (const Error&) {
+      return false;
+    }
   }
 
   const Lookup& lookup_;
