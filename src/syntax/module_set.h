@@ -7,7 +7,8 @@
 // Note [Cycles of imports]
 // An import with {-# SOURCE #-} may name a module that is loaded later. GHC reads what that exports from an
 // .hs-boot file, which could disagree with the module. Here the import gets the module's own entities, those
-// with declared types, and none of its instances. So nothing is taken on trust.
+// with declared types, and none of its instances. So nothing is taken on trust. Nor does it get what has a
+// fixity, which that file may or may not repeat.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -108,7 +108,8 @@ void add_early_exports(Module& module) {
     if (is_own) std::ranges::copy(exported_by(item, module), std::back_inserter(entities));
   }
   for (Entity* entity : entities) {
-    if (entity->has_declared_type() && entity->matcher == nullptr && entity->builder == nullptr)
+    if (entity->has_declared_type() && entity->matcher == nullptr && entity->builder == nullptr &&
+        !entity->fixity)
       module.exports.add({.name = entity->name}, entity);
   }
 }

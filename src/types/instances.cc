@@ -88,6 +88,7 @@ Instances::Instances(Environment& environment) : environment_(environment), stor
     absl::flat_hash_set<const syntax::Module*>& seen = seen_[module];
     if (!module->file->is_library()) seen.insert(module);
     for (const syntax::Import& import : module->imports) {
+      if (import.is_source && !seen_.contains(import.module)) promised_.insert(import.module);
       if (!seen.contains(import.module) && seen_.contains(import.module))
         seen.insert(seen_.at(import.module).begin(), seen_.at(import.module).end());
     }
@@ -167,6 +168,7 @@ Instances::Choice Instances::choose(Predicate predicate, Position position,
   }
   if (best.instance == nullptr ? may_match : must_wait && !best.instance->is_incoherent)
     return {.is_open = true};
+  refuse_promised_rivals(predicate, position, module);
   best.is_hasty = may_match;
   best.has_rivals = matching.size() > 1;
   if (best.has_rivals && !best.variables.empty() &&
@@ -181,6 +183,20 @@ Instances::Choice Instances::choose(Predicate predicate, Position position,
          to_text(other->position), Printer().show(predicate));
   }
   return best;
+}
+
+// GHC would choose such a one if the module's .hs-boot file had it, which is not read.
+void Instances::refuse_promised_rivals(Predicate predicate, Position position,
+                                       const syntax::Module& module) const {
+  const auto all = by_class_.find(predicate.type_class);
+  if (promised_.empty() || all == by_class_.end() || module.file->is_library()) return;
+  for (const Instance* instance : all->second) {
+    if (!promised_.contains(instance->module) || seen_.at(&module).contains(instance->module)) continue;
+    std::vector<Type*> variables(instance->head.variables.size());
+    if (store_.match(instance->head.type, predicate.type, variables, position) == Match::Yes)
+      syntax::unsupported(position,
+                          "a choice between overlapping instances, one of which is behind `{-# SOURCE #-}`");
+  }
 }
 
 bool Instances::is_as_specific(const Instance& instance, const Instance& other) const {

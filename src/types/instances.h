@@ -82,6 +82,7 @@ class Instances {
   void find_incoherent_classes();
   bool grow_context(Instance& instance);
   void require(Instance& instance, Predicate predicate, Position position, size_t depth = 0);
+  void refuse_promised_rivals(Predicate predicate, Position position, const syntax::Module& module) const;
   [[nodiscard]] bool is_as_specific(const Instance& instance, const Instance& other) const;
 
   Environment& environment_;
@@ -92,6 +93,7 @@ class Instances {
   absl::flat_hash_set<const Entity*> incoherent_;
   // For each module, the user's modules whose instances it sees.
   absl::flat_hash_map<const syntax::Module*, absl::flat_hash_set<const syntax::Module*>> seen_;
+  absl::flat_hash_set<const syntax::Module*> promised_;  // Imported with {-# SOURCE #-} before their turn.
   absl::flat_hash_map<const Entity*, const Instance*> generic_;  // By type: the derived instances of Generic.
   // The derived instances whose contexts were worked out from an instance's, as it is now.
   absl::flat_hash_map<const Instance*, std::vector<Instance*>> readers_;
