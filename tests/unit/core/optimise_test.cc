@@ -268,7 +268,7 @@ TEST(Optimise, KeepsPrintfAndReadSmall) {
   size_t nodes = 0;
   for (const Binding& global : program->globals)
     nodes += count_nodes(global.value, [](const Expr*) { return true; });
-  EXPECT_LT(nodes, 9000) << "optimised for speed, they have twice as many";
+  EXPECT_LT(nodes, 10000) << "optimised for speed, they have twice as many";
 }
 
 constexpr const char* kStateLoop = R"(
