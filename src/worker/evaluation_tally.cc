@@ -13,6 +13,8 @@ namespace lazuli::worker {
 namespace {
 
 void describe_search(machine::Board& board, store::Stats& stats) {
+  stats.clear_found();
+  if (const std::optional<std::string> found = board.found()) stats.set_found(*found);
   stats.clear_search();
   const std::optional<machine::Board::Outlook> outlook = board.outlook();
   if (!outlook) return;

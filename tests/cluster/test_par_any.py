@@ -31,3 +31,17 @@ def test_an_element_that_exhausts_memory_has_not_ended(program):
     source = program(HEADER + 'main = print (parAny id [error "the first", hoards 1, False])\n')
     done = subprocess.run([LAZULI, "eval", "--memory=32M", source], capture_output=True, text=True, timeout=120)
     assert done.returncode == 1 and "out of memory" in done.stderr
+
+
+def test_the_last_find_is_shown_after_the_job(make_cluster, program):
+    source = program(HEADER + """
+main = do
+  targets <- map read <$> getArgs
+  mapM_ (\\n -> print (parAnyShowing (\\k -> "\\8730 " ++ show k) (\\k -> k * k == n) [1 .. 99 :: Int])) targets
+""")
+    cluster = make_cluster(2)
+    for targets, found in ([2], None), ([9, 8100, 49, 2], "\u221a 7"):
+        job = cluster.submit(source, "--", *targets)
+        cluster.ok("result", "--wait", job)
+        assert cluster.status(job)["progress"]["found"] == found
+    assert "\u221a 7" in cluster.ok("status", job)
