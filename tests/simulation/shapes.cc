@@ -200,6 +200,7 @@ constexpr std::array kSearches{
     Line{"jobshop", "4 4 2", 8},
     Line{"maxclique", "40 70 1", 8},
     Line{"memos", "search 6", 8},
+    Line{"colours", "9 4", 8},
 };
 
 // Programs that run only when they are asked for. Each one's name begins with its group's.
