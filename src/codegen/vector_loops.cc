@@ -91,7 +91,7 @@ class Vectoriser {
     Terms end = Rounds(out_, unused, flow_, loop_, terms, done_).end;
     out_.jump(head_);
     for (auto& [local, term] : terms) {
-      if (end[local].atom == term.atom && std::abs(static_cast<int64_t>(end[local].offset)) <= INT32_MAX) {
+      if (end[local].atom == term.atom && end[local].offset + INT32_MAX <= UINT32_MAX) {
         term.step = static_cast<int64_t>(end[local].offset);
       } else {
         term = {.atom = Atom::local(out_.new_local(is_word(local) ? Rep::Lanes : Rep::Pointer)),
