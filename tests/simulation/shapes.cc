@@ -196,11 +196,8 @@ constexpr std::array kAlikes{
 };
 
 constexpr std::array kSearches{
-    Line{"tsp", "9 1", 8},
-    Line{"jobshop", "4 4 2", 8},
-    Line{"maxclique", "40 70 1", 8},
-    Line{"memos", "search 6", 8},
-    Line{"colours", "9 4", 8},
+    Line{"tsp", "9 1", 8},        Line{"jobshop", "4 4 2", 8}, Line{"maxclique", "40 70 1", 8},
+    Line{"memos", "search 6", 8}, Line{"colours", "9 4", 8},
 };
 
 // Programs that run only when they are asked for. Each one's name begins with its group's.
