@@ -47,15 +47,17 @@ Evidence evidence_of(size_t exchanges, Duration took) {
 double judged_speed(double speed, size_t threads, bool is_maker, std::vector<double> lateness,
                     Evidence evidence) {
   constexpr double kGreat = 2.2;
-  const double least = evidence == Evidence::kLong ? 1.3 : kGreat;
+  constexpr double kSmall = 1.3;
+  const auto full = static_cast<double>(threads);
+  const double least = evidence == Evidence::kLong ? kSmall : kGreat;
   constexpr double kLeastSpeed = 1.0 / 64;
   if (lateness.empty() || evidence == Evidence::kNone) return speed;
   std::ranges::sort(lateness);
   const size_t last = lateness.size() - 1;
-  const bool is_late = lateness[last / 4] > least;
+  // The others wait for a slow node, so its first measure is too good. And it has few shards left to move.
+  const bool is_late = lateness[last / 4] > (speed < full / 2 ? kSmall : least);
   const bool is_early = lateness[last - last / 4] < 1 / least;
   if (!is_late && !is_early) return speed;
-  const auto full = static_cast<double>(threads);
   // One node with too much holds up all, where one with too little costs little.
   const double most = !is_maker && lateness[last - last / 4] < 1 / kGreat ? 2 * full : std::max(full, speed);
   return std::clamp(speed / lateness[is_late ? last / 2 : last - last / 2], kLeastSpeed * full, most);
