@@ -153,15 +153,14 @@ Service::Level Service::last_level() {
   return level_;
 }
 
-// With a guess, no node waits for the slowest to merge, but that one may hold the mail of two exchanges.
+// A guess saves a wait between two rounds. But its mail shares the links with that of the level before, so a
+// long one that is never demanded takes its whole time. See journal/waiting-at-scale.md.
 Value Service::place(Value thunks, uint64_t exchange, Role role) {
-  constexpr size_t kLimitPerGuessed = 8;
-  constexpr size_t kLimitPerLong = 32;
-  constexpr size_t kLongBytes = size_t{64} << 20;
-  const size_t mail_bytes = mailbox_.last_exchange_bytes();
-  const size_t limit_bytes = heap_.limit_bytes();
-  const bool is_long = mail_bytes > std::min(kLongBytes, limit_bytes / kLimitPerLong);
-  if (role == Role::kGuess && mail_bytes > limit_bytes / kLimitPerGuessed) return kNotYet;
+  constexpr size_t kMostGuessedBytes = size_t{64} << 20;
+  constexpr size_t kLimitPerGuessed = 32;
+  const bool is_long =
+      mailbox_.last_exchange_bytes() > std::min(kMostGuessedBytes, heap_.limit_bytes() / kLimitPerGuessed);
+  if (role == Role::kGuess && is_long) return kNotYet;
   // The maker lets go of its input only after a round, and the owners can free that only once it has
   // collected.
   if (role == Role::kTargets && is_long) collect_unless_dear();
