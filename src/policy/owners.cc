@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstdint>
 #include <numeric>
+#include <utility>
 
 #include "policy/whim.h"
 
@@ -98,7 +99,17 @@ size_t sources_to_share(const SourcesLeft& left) {
   if (const std::optional<uint64_t> any = whim()) return *any % (left.waiting + 1);
   // To move a source's input can cost as much as to run it, so the node must be far behind.
   const Duration lag = left.so_far * static_cast<int64_t>(left.waiting) / static_cast<int64_t>(left.begun);
-  return kSharedSources.applies(left.waiting >= left.begun && lag >= kLeastLag) ? (left.waiting + 1) / 2 : 0;
+  constexpr Duration kLongLag = 1s;
+  const bool is_behind =
+      left.waiting >= left.begun ? lag >= kLeastLag : 3 * left.waiting >= left.begun && lag >= kLongLag;
+  return kSharedSources.applies(is_behind) ? (left.waiting + 1) / 2 : 0;
+}
+
+Duration gap_between_pauses(Duration so_far, int64_t sources_left, size_t threads) {
+  constexpr Duration kLongestGap = 30ms;
+  constexpr int kTimePerGap = 8;
+  return threads > 1 && std::cmp_greater(sources_left, threads) ? std::min(kLongestGap, so_far / kTimePerGap)
+                                                                : Duration{};
 }
 
 std::vector<size_t> owners(size_t shards, std::span<const double> shares, std::span<const size_t> earlier) {

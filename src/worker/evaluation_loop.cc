@@ -147,6 +147,9 @@ bool Evaluation::stream(Time& now) {
 
 Time Evaluation::due() const {
   using Haste = Pauses::Haste;
+  if (const Time calm = courier_.calm_until(pauses_.ended_at());
+      calm != kAtOnce && calm > context_.clock.read(now_))
+    return calm;
   const uint8_t news = news_;
   if ((news & kAttention) != 0 || input_.has_arrivals() || next_graph_step_ == kAtOnce) return kAtOnce;
   if (courier_.due() == kAtOnce) return kAtOnce;

@@ -27,6 +27,7 @@ class Pauses {
 
   [[nodiscard]] bool is_under_way() const { return stop_.has_value(); }
   [[nodiscard]] Time earliest(Haste haste) const { return ended_at_ + cost_ * static_cast<int64_t>(haste); }
+  [[nodiscard]] Time ended_at() const { return ended_at_; }
   [[nodiscard]] uint64_t count() const { return count_; }
   // For how long other evaluators have been kept waiting, collections apart.
   [[nodiscard]] Duration total() const { return total_.load(std::memory_order_relaxed); }

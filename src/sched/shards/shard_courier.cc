@@ -244,6 +244,7 @@ void ShardCourier::start(std::span<const Value> thunks, table::Role role, const 
   }
   if (are_sources) {
     tasks_.start_sources(thunks, *exchanges_.at(exchange));
+    if (role != table::Role::kGuess) last_sources_ = exchanges_.at(exchange);
   } else {
     tasks_.start(thunks, role, rank);
     letters_.flush();
@@ -341,6 +342,14 @@ Time ShardCourier::send_letters(Time now) {
   next_letters_ = letters_.send(now);
   if (letters_.has_room() && waits_for_room_.exchange(false)) has_news_ = true;
   return next_letters_;
+}
+
+Time ShardCourier::calm_until(Time last_pause) const {
+  const std::shared_ptr<const OpenExchange> exchange = last_sources_.lock();
+  if (!exchange) return {};
+  const Duration gap = policy::gap_between_pauses(last_pause - exchange->opened_at, exchange->unfinished,
+                                                  machine_.evaluators());
+  return gap > Duration{} ? last_pause + gap : Time{};
 }
 
 void ShardCourier::step(Time now) {

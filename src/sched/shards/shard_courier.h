@@ -69,6 +69,8 @@ class ShardCourier : private table::Courier {
   // When step() should next be called, with the evaluators stopped.
   [[nodiscard]] Time due() const { return has_news_ || spares_.has_news() ? Time{} : next_step_; }
   void step(Time now);
+  // Until when the next pause can wait, or else Time{}.
+  [[nodiscard]] Time calm_until(Time last_pause) const;
 
   // See Note [Lulls].
   Lull& lull() { return lull_; }
@@ -192,7 +194,8 @@ class ShardCourier : private table::Courier {
   // The loop's.
   ShardOwners owners_{self_, links_, machine_.evaluators(), machine_.heap().limit_bytes()};
   KnownPlans known_plans_;
-  std::vector<net::Peer> last_targets_;  // Their owners.
+  std::weak_ptr<const OpenExchange> last_sources_;  // Unless they were a guess.
+  std::vector<net::Peer> last_targets_;             // Their owners.
   bool wants_roster_ = false;
   Lull lull_;
   ShardTasks tasks_{machine_, scheduler_.tasks(), heap_, links_, self_};

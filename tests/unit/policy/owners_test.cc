@@ -26,6 +26,15 @@ TEST(Owners, OnlyANodeThatIsFarBehindSharesItsSources) {
   EXPECT_EQ(sources_to_share({.begun = 1, .waiting = 0, .so_far = 1s}), 0);
   EXPECT_EQ(sources_to_share({.begun = 10, .waiting = 8, .so_far = 1s}), 0);
   EXPECT_EQ(sources_to_share({.begun = 1, .waiting = 8, .so_far = 1ms}), 0);
+  EXPECT_EQ(sources_to_share({.begun = 10, .waiting = 8, .so_far = 2s}), 4);
+  EXPECT_EQ(sources_to_share({.begun = 30, .waiting = 8, .so_far = 20s}), 0);
+}
+
+TEST(Owners, PausesWaitOnlyWhileEveryThreadHasASourceToRun) {
+  EXPECT_GT(gap_between_pauses(1s, 9, 8), 10ms);
+  EXPECT_LT(gap_between_pauses(1ms, 9, 8), 1ms);
+  EXPECT_EQ(gap_between_pauses(1s, 8, 8), 0ms);
+  EXPECT_EQ(gap_between_pauses(1s, 9, 1), 0ms);
 }
 
 constexpr double kGigabyte = 1e9;
