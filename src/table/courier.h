@@ -41,7 +41,8 @@ class Courier {
 
   // Has each thunk of an array evaluated by the owner of the shard with its index. `exchange` may be 0.
   // After kNotYet the caller evaluates one, and asks again.
-  // After anything else but kPlaced it makes ordinary sparks of them.
+  // After anything else but kPlaced it makes ordinary sparks of them. With kAgain and no exchange, all start
+  // here.
   virtual Value place(Value thunks, uint64_t exchange, Role role) = 0;
   // Whether this node has placed an exchange's sources, in this run.
   virtual bool has_placed(uint64_t exchange) = 0;

@@ -142,10 +142,13 @@ endRound (Round ticket items thunks placement) = go thunks (fromMaybe (place tic
   where
     go (next : rest@(_ : _)) NotYet = next `pseq` go rest (place ticket items rest)
     go _ _ = await (mailMisses items) thunks
-    -- This node has begun to evaluate lost shards again, and should not take them one at a time.
+    -- This node has begun to evaluate lost shards again, and should not take them one at a time. Sparks would not
+    -- do: a thief would take a shard along, away from its plan and its mail.
     await !misses (next : rest)
       | next `pseq` mailMisses next == misses = await misses rest
-      | otherwise = inOrder (sparked (map demand rest)) `pseq` thunks
+      | otherwise =
+          let demands = map demand rest; !here = itemsOf demands
+           in place (Ticket asAgain) here demands `pseq` inOrder demands `pseq` thunks
     await _ [] = thunks
 
 demand :: a -> ()

@@ -412,6 +412,10 @@ ByteWriter ShardCourier::begin_assign(const net::Peer& to, table::Role role, con
 
 void ShardCourier::begin(const Round& round, Time now) {
   const std::span<const Value> all = round.thunks.get().pointers();
+  if (round.role == table::Role::kAgain && round.exchange == 0) {
+    tasks_.start(all, round.role, round.rank);
+    return machine_.resolve(round.wait.get(), table::kPlaced);
+  }
   const std::shared_ptr<const OpenExchange> earlier = find(round.exchange);
   if (!earlier && round.role != table::Role::kAgain &&
       !policy::spreads({all.size(), round.spark_age, waiting_work_, round.is_demanded}))
