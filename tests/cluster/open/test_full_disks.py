@@ -212,7 +212,8 @@ def test_a_result_waits_for_two_disks_that_are_full_for_a_moment(lab):
     lab.nodes[0].drain()
     job = lab.operator.submit("--cluster", user, "--time-limit=100", JOB, "--", "rows", 100, "t")
     for replica in lab.replicas[:2]:
-        leave_free(replica, megabytes=30)
+        # A full replica cuts its log, which may have grown long enough to make its disk no longer full.
+        leave_free(replica, megabytes=max(0, 30 - ((replica.data / "store.db-wal").stat().st_size >> 20)))
     time.sleep(2)
     lab.nodes[0].start()
     comes_true(lambda: state_of(lab.operator, job) == "failed", seconds=5)
