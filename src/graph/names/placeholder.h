@@ -44,8 +44,9 @@ struct Frontier {
   size_t cursor = 0;          // After the last one entered.
   size_t misses = 0;
   size_t scan_length = 0;
-  size_t extras = 0;  // That have arrived.
-  Id request = 0;     // The last fetch that listed extras.
+  size_t extras = 0;        // That have arrived.
+  Id request = 0;           // The last fetch that listed extras.
+  PeerId lender = kNoPeer;  // Its last answer was a thunk, so the members near that one are likely to be too.
 };
 
 // What a placeholder's fetch asks for.

@@ -352,7 +352,12 @@ Fetcher::Reply Fetcher::read_reply(ByteReader& in, PeerId from, const Placeholde
   const size_t before = in.rest().size();
   Reply reply{.value = unpacker_.unpack_reply(in, from, route), .bytes = before - in.rest().size()};
   Frontier& frontier = unpacker_.last_yield().frontier;
-  if (asked.reading.frontier) asked.reading.frontier->extras += unpacker_.last_yield().extras;
+  if (Frontier* source = asked.reading.frontier.get()) {
+    const size_t extras = unpacker_.last_yield().extras;
+    source->extras += extras;
+    const bool is_loan = extras == 0 && !reply.value.is_evaluated();
+    if (is_loan || source->lender == from) source->lender = is_loan ? from : kNoPeer;
+  }
 
   if (asked.reading.wish.goes_on) frontier.bytes = reply.bytes;
   if (asked.role == Role::Spark || !reply.value.is_evaluated()) frontier.bytes = 0;

@@ -98,6 +98,7 @@ void size_fetch(Placeholders& placeholders, const Placeholder& record, Fetch& fe
   wanted = wish.goes_on ? policy::kMaxScanExtras : std::clamp(wish.extras, wanted, policy::kMaxScanExtras);
   if (wish.order == Order::Spine || (record.is_ready() && !wish.goes_on && frontier.scan_length < 2))
     wanted = 0;
+  if (record.source == frontier.lender) wanted = std::min(wanted, policy::kExtras);
 
   const std::vector<Id>& members = frontier.members;
   for (size_t i = 1;
