@@ -133,7 +133,8 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
     case Item::Demand:
       return demands.on_demand(from, in.varint());
     case Item::Cancel:
-      if (demands.on_cancel(from, in.varint())) collection.hurry();
+      if (const std::optional<Value> spark = demands.on_cancel(from, in.varint()))
+        collection.note_cancelled(*spark);
       return;
     case Item::Reply:
       return fetcher.on_reply(in, from);
@@ -312,10 +313,13 @@ void GlobalHeap::on_listed(Value spark, Header header) {
   parts_->own_results.watch(spark, parts_->tables.code.of(header).number);
 }
 
-void GlobalHeap::on_blocked(Value remote, bool demanded, uint64_t task, size_t readers) {
-  parts_->exchange.buyer().expect_readers(readers);
+bool GlobalHeap::on_blocked(Value remote, bool demanded, uint64_t task, size_t readers) {
+  Buyer& buyer = parts_->exchange.buyer();
+  const uint64_t column_waits = buyer.column_waits();
+  buyer.expect_readers(readers);
   parts_->fetcher.enter(follow(remote), demanded, task);
   parts_->deposits.read_ahead(follow(remote));
+  return buyer.column_waits() != column_waits;
 }
 
 void GlobalHeap::supply(Value remote, Value value) {

@@ -61,7 +61,8 @@ class GlobalHeap {
 
   // A task has blocked on a Remote, which will be resolved, if only to a Failure. That may happen within the
   // call, so watch it first. Call again when the task becomes demanded.
-  void on_blocked(Value remote, bool demanded, uint64_t task = 0, size_t readers = 1);
+  // So many `readers` like it are going to run here. Returns whether it reads a column of many regions.
+  bool on_blocked(Value remote, bool demanded, uint64_t task = 0, size_t readers = 1);
   // Gives a Remote a value that was found some other way, and cancels its fetch or loan.
   void supply(Value remote, Value value);
   // Fetches a Remote if its source has the value. It evaluates nothing, there or here, and may bring nothing.

@@ -42,9 +42,7 @@ class Host {
   // A weak task that evaluated ahead of a reader has used up its budget. From now on it is the host's, which
   // runs it only when something waits for one of its blackholes.
   virtual void park(machine::TaskId task) = 0;
-  // Starts a weak task that nothing has asked for, with this first goal.
-  virtual void speculate(Value /*thunk*/, const std::shared_ptr<machine::Goals>& /*goals*/) {}
-  // Likewise, but other nodes stand idle until it ends or sleeps.
+  // Starts a weak task with this first goal. Other nodes stand idle until it ends or sleeps.
   virtual void prepare(Value /*thunk*/, const std::shared_ptr<machine::Goals>& /*goals*/) {}
   // The task was blocked or attempting, and Machine::detach has taken that wait from it.
   virtual void end_wait(machine::TaskId /*task*/) {}

@@ -66,13 +66,6 @@ inline constexpr int kRoundTripsPerPacket = 8;
 // An attempt's time lets it allocate more than this in small objects.
 inline constexpr size_t kSmallObjectBytes = size_t{32} << 10;
 
-// A task makes a lazy list ahead of its reader. See Note [Forerunners].
-inline Hint kForerunners{"forerunners"};
-inline constexpr size_t kLeastReadBytes = 2048;
-inline constexpr size_t kLimitPerRunner = 64;
-inline constexpr Duration kRunnerTimePerByte = 200ns;
-inline constexpr Duration kTimePerGoal = 8ms;
-
 // Further readers of a value are sent to earlier ones.
 inline Hint kRelays{"relays"};
 // Readers beyond these are redirected. The node that a copy came from counts as one. What is evaluated

@@ -69,8 +69,9 @@ class Scheduler {
 
     // The rest come from the loop's calls.
     // `task` tells one task from another, even after its id is used again.
-    // About so many `readers`, which are that task and the sparks like it, are going to run here.
-    virtual void on_blocked(Value remote, bool demanded, uint64_t task, size_t readers) = 0;
+    // About so many `readers`, which are that task and the sparks like it, are going to run here. Returns
+    // whether it reads a column of many results.
+    virtual bool on_blocked(Value remote, bool demanded, uint64_t task, size_t readers) = 0;
     // For a token with the top bit set.
     virtual void on_woken(uint64_t token) = 0;
     // As in GlobalHeap.
@@ -122,6 +123,8 @@ class Scheduler {
   Clock& clock() { return clock_; }
   heap::Heap& heap() { return machine_.heap(); }
   Tasks& tasks() { return tasks_; }
+  // The last code whose sparks have been seen to read one column each of many results.
+  [[nodiscard]] uint32_t column_code() const { return column_code_; }
   Ballast& ballast() { return ballast_; }
   [[nodiscard]] const Pipelines& pipelines() const { return pipelines_; }
   Shares& shares() { return shares_; }
@@ -296,6 +299,7 @@ class Scheduler {
   std::atomic<bool> has_peers_ = false;
   std::atomic<bool> are_peers_at_work_ = false;
   std::atomic<bool> has_sleepers_ = false;
+  uint32_t column_code_ = 0;
   uint64_t last_sent_on_ = 0;  // The number of a group.
   Ballast ballast_{machine_.heap(), clock_};
   Pipelines pipelines_;

@@ -88,20 +88,25 @@ void Scheduler::pass_on(const Tasks::News& news) {
     if (task->sparks_made > 0 && task->last_code != 0 &&
         !listener_.is_input(awaited, Header{task->last_code}))
       tasks_.on_joining(*task);
-    listener_.on_blocked(awaited, Tasks::urgency(*task) == Urgency::kDemanded,
-                         id + static_cast<uint64_t>(task->began_at.time_since_epoch().count()),
-                         readers_like(*task, awaited));
+    const bool reads_column = listener_.on_blocked(
+        awaited, Tasks::urgency(*task) == Urgency::kDemanded,
+        id + static_cast<uint64_t>(task->began_at.time_since_epoch().count()), readers_like(*task, awaited));
+    if (reads_column && task->grain) column_code_ = task->grain->code;
   }
 }
 
-// The maker of a list keeps only its share.
+// Those of its own batch, which follow it in its list. The maker of a list keeps only its share.
 size_t Scheduler::readers_like(const TaskRecord& task, Value awaited) {
-  if (!task.grain || machine::remote_kind(awaited) != machine::RemoteKind::Reference) return 1;
+  if (!task.grain || task.rank.steps.empty() ||
+      machine::remote_kind(awaited) != machine::RemoteKind::Reference)
+    return 1;
   size_t readers = 1;
   const size_t nodes = std::max<size_t>(shares_.width() / evaluators_.size(), 1);
   sparks_.shallowest([&](const Group& group) {
-    if (group.code() == task.grain->code)
-      readers += std::min(group.size(), (group.size() + group.gone()) / (group.is_borrowed() ? 1 : nodes));
+    const uint64_t started = group.rank().steps.back() - task.rank.steps.back();
+    const size_t kept = (group.size() + group.gone()) / (group.is_borrowed() ? 1 : nodes);
+    if (group.code() == task.grain->code && started <= std::min(group.gone() + 1, 2 * evaluators_.size()))
+      readers = std::max(readers, started + std::min(group.size(), kept));
     return false;
   });
   return readers;

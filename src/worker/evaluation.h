@@ -116,10 +116,6 @@ class Evaluation : public Work,
   void evaluate(Value value, bool demanded) override { scheduler_.serve(value, demanded); }
   void respark(Value thunk) override { scheduler_.add_returned(thunk, now_); }
   void park(machine::TaskId task) override { scheduler_.park(task); }
-  void speculate(Value thunk, const std::shared_ptr<machine::Goals>& goals) override {
-    machine_.set_goals(
-        scheduler_.tasks().start(thunk, sched::Rank::awaited(), sched::Urgency::kSpeculative).id, goals);
-  }
   void prepare(Value thunk, const std::shared_ptr<machine::Goals>& goals) override {
     machine_.set_goals(scheduler_.tasks().start(thunk, sched::Rank::awaited(), sched::Urgency::kAwaited).id,
                        goals);
@@ -131,7 +127,7 @@ class Evaluation : public Work,
   void give_up_stuck(machine::TaskId attempt) override { scheduler_.tasks().give_up_stuck(attempt); }
   void rest_if_overdue(machine::TaskId task) override { scheduler_.tasks().rest_if_overdue(task); }
 
-  void on_blocked(Value remote, bool demanded, uint64_t task, size_t readers) override;
+  bool on_blocked(Value remote, bool demanded, uint64_t task, size_t readers) override;
   void on_woken(uint64_t token) override;
   std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender) override {
     const std::optional<net::Peer> home = global_heap_.place_for(thunk, sibling, sender);

@@ -265,9 +265,9 @@ void Evaluation::unwatch(const net::Peer& peer) {
 
 net::LinkEstimate Evaluation::estimate(const net::Peer& peer) const { return context_.node.estimate(peer); }
 
-void Evaluation::on_blocked(Value remote, bool demanded, uint64_t task, size_t readers) {
+bool Evaluation::on_blocked(Value remote, bool demanded, uint64_t task, size_t readers) {
   next_graph_step_ = kAtOnce;
-  global_heap_.on_blocked(remote, demanded, task, readers);
+  return global_heap_.on_blocked(remote, demanded, task, readers);
 }
 
 void Evaluation::on_woken(uint64_t token) {

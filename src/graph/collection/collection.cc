@@ -18,6 +18,8 @@ constexpr Duration kCostPerPage = 1us;
 constexpr int kMostCostPerGuess = 8;
 constexpr int kRestPerCost = 100;
 constexpr int kHurriedRestPerCost = 10;
+constexpr int kPinRestPerCost = 30;
+constexpr size_t kLimitPerRoomyHeap = 16;
 constexpr Duration kLeastRest = 20ms;
 constexpr Duration kLeastHurriedRest = 2ms;
 
@@ -45,24 +47,42 @@ Collection::~Collection() { tables_.heap.remove_roots(this); }
 bool Collection::may_pin_stream() const {
   const size_t old_bytes = tables_.heap.old_bytes();
   const size_t live_bytes = tables_.heap.statistics().live_bytes + tables_.heap.lasting_bytes();
-  if (is_mostly_spare_ && (tables_.routes.has_rising_recipe() || cache_growth_.is_rising()))
-    return old_bytes > with_growth(live_bytes);
+  if (is_mostly_spare_ && (tables_.routes.has_rising_recipe() || cache_growth_.is_rising())) {
+    // The recipes of a search in rounds rise too, and its peers wait while this node collects.
+    const bool can_wait = live_bytes >= kSmallHeapBytes &&
+                          old_bytes < tables_.heap.limit_bytes() / kLimitPerRoomyHeap &&
+                          tables_.host.now() < collected_at_ + kPinRestPerCost * likely_cost();
+    return old_bytes > with_growth(live_bytes) && !can_wait;
+  }
   return has_releases_ && live_bytes < kSmallHeapBytes && old_bytes > live_bytes + kSmallHeapBytes / 2;
+}
+
+Duration Collection::likely_cost() const {
+  const Duration guess = kFixedCost +
+                         (tables_.heap.old_bytes() + tables_.machine.stack_bytes()) * kCostPerByte +
+                         tables_.directory.page_count() * kCostPerPage;
+  return std::clamp(tables_.heap.statistics().last_major_time, guess, kMostCostPerGuess * guess);
+}
+
+void Collection::note_cancelled(Value spark) {
+  if (cancelled_.empty()) cancelled_at_ = tables_.host.now();
+  cancelled_.push_back(spark);
 }
 
 Time Collection::step(Time now) {
   heap::Heap& heap = tables_.heap;
   if (may_pin_stream() || regions_.is_bloated()) heap.collect(true);
   has_changed_ = has_changed_ || has_releases_ || tables_.machine.runs() != runs_at_collection_;
-  if (!is_hurried_ &&
+  while (!cancelled_.empty() && follow(cancelled_.back()).is_evaluated()) cancelled_.pop_back();
+  const bool is_hurried = is_hurried_ || !cancelled_.empty();
+  if (!is_hurried &&
       (!has_changed_ || tables_.placeholders.size() + tables_.copies.size() + thunks_.size() == 0))
     return kNever;
-  const Duration guess = kFixedCost + (heap.old_bytes() + tables_.machine.stack_bytes()) * kCostPerByte +
-                         tables_.directory.page_count() * kCostPerPage;
-  const Duration cost = std::clamp(heap.statistics().last_major_time, guess, kMostCostPerGuess * guess);
-  const Duration rest = is_hurried_ ? std::max(kLeastHurriedRest, kHurriedRestPerCost * cost)
-                                    : std::max(kLeastRest, kRestPerCost * cost);
-  const Time due = collected_at_ + nodes_per_core_ * rest;
+  const Duration cost = likely_cost();
+  const Duration rest = is_hurried ? std::max(kLeastHurriedRest, kHurriedRestPerCost * cost)
+                                   : std::max(kLeastRest, kRestPerCost * cost);
+  const Time rested = collected_at_ + nodes_per_core_ * rest;
+  const Time due = is_hurried && !is_hurried_ ? std::max(rested, cancelled_at_ + cost) : rested;
   if (now < due) return due;
   heap.collect(true);
 
@@ -152,6 +172,9 @@ void Collection::sweep(heap::Collector& collector) {
   tables_.routes.end_collection(collector);
   tables_.placeholders.sweep(collector);
   reruns_.sweep(collector);
+  std::erase_if(cancelled_, [&](Value& spark) {
+    return collector.is_major() || spark.is_immediate() || !collector.survives(spark);
+  });
   dropped_inputs_.sweep(collector);
   regions_.sweep(collector);
   tables_.directory.sweep_placeholders(collector);

@@ -29,6 +29,9 @@ class Collection final : public Component, private heap::Roots {
 
   // Something has become garbage that may keep other nodes busy.
   void hurry() { is_hurried_ = true; }
+  // Its lender has no use for it. Unless it ends by itself in the time that a collection takes, that hurries
+  // one.
+  void note_cancelled(Value spark);
   void set_nodes_per_core(int64_t count) { nodes_per_core_ = count; }
   // The start of the old space, which the last major collection filled before it came to the recipes.
   [[nodiscard]] size_t needed_bytes() const { return needed_bytes_; }
@@ -48,6 +51,7 @@ class Collection final : public Component, private heap::Roots {
   enum class Phase : uint8_t { Roots, Undoubted, Held, Cache, Recipes };
 
   [[nodiscard]] bool may_pin_stream() const;
+  [[nodiscard]] Duration likely_cost() const;
   void age_cache();
   void trace_cache(heap::Collector& collector);
   void trace(heap::Collector& collector) override;
@@ -68,6 +72,8 @@ class Collection final : public Component, private heap::Roots {
   size_t task_bytes_ = 0;
   bool is_mostly_spare_ = false;
   Growth cache_growth_;
+  std::vector<Value> cancelled_;  // Weak. Since the last major collection.
+  Time cancelled_at_;             // The first of them.
   Time collected_at_;
   Time cache_aged_at_;
   size_t live_at_ageing_bytes_ = 0;

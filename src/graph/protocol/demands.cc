@@ -96,13 +96,13 @@ void Demands::on_demand(PeerId from, Id request) {
   make_ready(id);
 }
 
-bool Demands::on_cancel(PeerId from, Id request) {
+std::optional<Value> Demands::on_cancel(PeerId from, Id request) {
   Id id = 0;
   const Demand* demand = find(from, request, id);
-  if (demand == nullptr) return false;
-  const bool is_spark = demand->is_spark;
+  if (demand == nullptr) return std::nullopt;
+  const std::optional<Value> spark = demand->is_spark ? std::optional(demand->value.get()) : std::nullopt;
   remove(id);
-  return is_spark;
+  return spark;
 }
 
 void Demands::on_peer_lost(PeerId peer) {
@@ -266,7 +266,6 @@ bool Demands::answer(Id id, Value value) {
                                            std::move(demand.fetch.extras));
     if (!demand.ahead->run()) return false;
   }
-  if (demand.plan.goes_on) forerunners_.run_ahead(demand.value.get(), demand.plan.read_bytes);
   if (!awaits_verdict(id)) reply(id, demand.value.get(), Plan::Roots::Values);
   return true;
 }

@@ -26,7 +26,6 @@
 #include "graph/codec/regions/regions.h"
 #include "graph/hints/copies/copying.h"
 #include "graph/hints/reading/ahead.h"
-#include "graph/hints/reading/forerunners.h"
 #include "graph/hints/reading/guesses.h"
 #include "graph/hints/reading/planner.h"
 #include "graph/hints/reading/redirects.h"
@@ -52,8 +51,8 @@ class Demands final : public Component {
   // `subject` is what the fetch's address stands for.
   void on_fetch(PeerId from, Fetch fetch, std::optional<Value> subject);
   void on_demand(PeerId from, Id request);
-  // Returns whether it cancelled a loan.
-  bool on_cancel(PeerId from, Id request);
+  // Returns the spark, if it cancelled a loan.
+  std::optional<Value> on_cancel(PeerId from, Id request);
   void on_acknowledged(PeerId from, uint64_t packet) { unacknowledged_.erase({from, packet}); }
   void on_woken(Id id);
 
@@ -137,7 +136,6 @@ class Demands final : public Component {
   // A constant's code runs once, so only a slow one before it can tell that it is worth lending.
   bool lends_constants_ = tables_.options.self != tables_.options.root;
   Redirects redirects_{tables_, regions_.origins()};
-  Forerunners forerunners_{tables_, copying_.costs};
   Planner planner_{tables_, regions_.origins()};
   Milestones milestones_{tables_};
 };

@@ -82,7 +82,12 @@ void Buyer::want(Value remote, uint64_t task) {
   const bool is_row = region.is_rooted && family.is_read_in_columns();
   if (is_row) order_column(region, family.last.column);
   ask_for(region, reference.piece, reference.span);
-  if (region.is_rooted && region.supply.waits >= policy::kWaitsPerWhole) buy_rest(region);
+  // Every reader of a column may wait for the same large row.
+  if (is_row && family.is_crossed) {
+    ++column_waits_;
+  } else if (region.is_rooted && region.supply.waits >= policy::kWaitsPerWhole) {
+    buy_rest(region);
+  }
   has_waited_ = true;
   post_.flush();
 }
@@ -366,7 +371,9 @@ void Buyer::ask_for_commons(Region& region) {
 // All of a usual run comes, whatever the credit, since its order will not come back to it.
 void Buyer::ask_for_columns(Region& region, ColumnRun run) {
   const Family& family = *region.supply.family;
-  const uint64_t usual_bytes = policy::kLargestPerMeanColumn * run.count * family.column_bytes;
+  const Manifest& manifest = region.manifest();
+  const uint64_t usual_bytes =
+      policy::kLargestPerMeanColumn * run.count * (manifest.bytes / (1 + manifest.columns.size()));
   const PieceRange range =
       region.below(run, std::max(static_cast<int64_t>(usual_bytes), family.credit_bytes));
   if (range.size() == 0) return;

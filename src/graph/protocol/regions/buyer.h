@@ -36,6 +36,8 @@ class Buyer {
 
   // For the next want(): so many sparks like that task's, with itself, are going to run here.
   void expect_readers(uint64_t count) { readers_ = count; }
+  // Those of tasks that read one column of many regions.
+  [[nodiscard]] uint64_t column_waits() const { return column_waits_; }
 
   // These throw Error on malformed input.
   void on_manifest(ByteReader& in, PeerId from, Address address);
@@ -109,6 +111,7 @@ class Buyer {
   size_t checked_relays_ = 0;     // How many of those the last check left.
   std::vector<Family*> buying_;   // Those that a task has waited for.
   uint64_t readers_ = 1;
+  uint64_t column_waits_ = 0;
   bool has_waited_ = false;  // Since the last spend().
   uint64_t heard_ = 0;       // As of the last spend().
 };
