@@ -83,7 +83,7 @@ bool Ballast::holds(const SparkQueue::Group& group, Duration each, bool is_thief
   if (has_spilled_ &&
       heap_.limit_bytes() / kBytesPerObject / (group.size() + group.gone()) >
           policy::affordable_objects(each, group.size() / heap_.evaluators(), now - group.made_at()) &&
-      machine::leads_to_spilled(inputs_.of(group.thunk(), group.sibling())))
+      is_spilled(group))
     return true;
   if (!policy::kBallast) return false;
   const bool follows = policy::kBallast.applies(follows_data(group.code()));
@@ -116,6 +116,15 @@ bool Ballast::holds(const SparkQueue::Group& group, Duration each, bool is_thief
 size_t Ballast::heavy_objects(const SparkQueue::Group& group) const {
   const auto weighing = weighings_.find(group.number());
   return weighing == weighings_.end() ? 0 : weighing->second.objects.value_or(0);
+}
+
+// The search stops every thread, and a node that has made one gift has a bale for good.
+bool Ballast::is_spilled(const SparkQueue::Group& group) {
+  if (unspilled_.contains({group.number(), group.gone()})) return false;
+  if (machine::leads_to_spilled(inputs_.of(group.thunk(), group.sibling()))) return true;
+  if (unspilled_.size() >= kMaxWeighings) unspilled_.clear();
+  unspilled_.emplace(group.number(), group.gone());
+  return false;
 }
 
 // The first spark of a walk is wanted before any of its kind has gone anywhere.

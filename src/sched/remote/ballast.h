@@ -6,6 +6,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <array>
 #include <atomic>
@@ -50,7 +51,10 @@ class Ballast {
     return is_listed(code) && lists_[slot_of(code)].is_steady;
   }
   void on_spark(Value thunk);
-  void set_has_spilled(bool has_spilled) { has_spilled_ = has_spilled; }
+  void set_has_spilled(bool has_spilled) {
+    has_spilled_ = has_spilled;
+    unspilled_.clear();
+  }
   // Whether the group's first spark, which should take `each`, is to stay here for now. Only a thief that is
   // idle gains by what it would wait.
   bool holds(const SparkQueue::Group& group, Duration each, bool is_thief_idle, Time now);
@@ -73,6 +77,7 @@ class Ballast {
     Time next;                      // kNever once it may go.
   };
 
+  bool is_spilled(const SparkQueue::Group& group);
   bool is_spread(const SparkQueue::Group& group);
   bool is_lazy_tree(const SparkQueue::Group& group, size_t objects);
   size_t weigh(Value spark, Value sibling, size_t most_steps);
@@ -82,10 +87,11 @@ class Ballast {
   Clock& clock_;
   bool has_spilled_ = false;
   bool has_given_ = false;
-  absl::flat_hash_map<uint32_t, size_t> placements_;   // By code.
-  absl::flat_hash_map<uint64_t, Weighing> weighings_;  // By the group's number.
-  absl::flat_hash_map<uint32_t, int64_t> unplaced_;    // By code, in a row.
-  absl::flat_hash_map<uint32_t, size_t> light_;        // Likewise.
+  absl::flat_hash_map<uint32_t, size_t> placements_;            // By code.
+  absl::flat_hash_map<uint64_t, Weighing> weighings_;           // By the group's number.
+  absl::flat_hash_map<uint32_t, int64_t> unplaced_;             // By code, in a row.
+  absl::flat_hash_map<uint32_t, size_t> light_;                 // Likewise.
+  absl::flat_hash_set<std::pair<uint64_t, size_t>> unspilled_;  // A group's number, and how many have gone.
   std::atomic<int64_t> sparks_to_watch_ = 0;
   std::atomic<int64_t> lists_to_watch_ = 0;
   std::array<Lists, 1 << kListedBits> lists_;  // By the hash of their code.
