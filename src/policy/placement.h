@@ -27,6 +27,8 @@ inline constexpr Duration kGapBeforeShowing = 500us;
 // A spark with a large input here is lent only if it runs for longer than that takes to move.
 inline Hint kBallast{"ballast"};
 inline constexpr Duration kLeastBallastWait = 2ms;
+// A lazy tree costs so many times as much to copy: it goes in packets, which stop every thread of its node.
+inline constexpr size_t kLazyPrice = 16;
 inline constexpr size_t kLightObjects = 256;
 // Beyond these, an input's size is estimated.
 inline constexpr size_t kMostWeighingSteps = 16384;

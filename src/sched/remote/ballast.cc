@@ -93,16 +93,18 @@ bool Ballast::holds(const SparkQueue::Group& group, Duration each, bool is_thief
   Weighing& weighing = weighings_[group.number()];
   if (!weighing.objects || weighing.gone != group.gone()) {
     const size_t objects = weigh(group.thunk(), group.sibling(), policy::kLightObjects);
-    const bool is_free = objects < policy::kLightObjects ||
-                         (!follows && !has_spilled_ && !is_spread(group) && !is_lazy_tree(group, objects));
+    const bool is_lazy = is_lazy_tree(group, objects);
+    const bool is_free =
+        objects < policy::kLightObjects || (!follows && !has_spilled_ && !is_spread(group) && !is_lazy);
     if (follows) is_free ? ++light_[group.code()] : light_[group.code()] = 0;
-    weighing = {is_free ? 0ns : clock_.processor_time(), group.gone(), is_free ? 0 : objects, now};
+    weighing = {is_free ? 0ns : clock_.processor_time(), group.gone(), is_free ? 0 : objects, is_lazy, now};
   }
   if (*weighing.objects == 0) return false;
   if (!is_thief_idle) return true;
   if (now >= weighing.next) {
     const Duration wait = clock_.processor_time() - weighing.first_processor_time;
-    const size_t affordable = policy::affordable_objects(each, group.size() / heap_.evaluators(), wait);
+    const size_t affordable = policy::affordable_objects(each, group.size() / heap_.evaluators(), wait) /
+                              (weighing.is_lazy ? policy::kLazyPrice : 1);
     // A list is longer than a short look shows.
     if (*weighing.objects <= affordable)
       weighing.objects =

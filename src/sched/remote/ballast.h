@@ -74,7 +74,8 @@ class Ballast {
     Duration first_processor_time{};
     size_t gone = 0;
     std::optional<size_t> objects;  // Of its input. 0 if it is free to go to any thief.
-    Time next;                      // kNever once it may go.
+    bool is_lazy = false;
+    Time next;  // kNever once it may go.
   };
 
   bool is_spilled(const SparkQueue::Group& group);

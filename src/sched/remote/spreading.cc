@@ -37,13 +37,14 @@ size_t Spreading::most_bytes(const Appetite& appetite) const {
                    scheduler_.heap().limit_bytes() / policy::kLimitPerGift});
 }
 
+// A node that often waits itself does not finish last, whoever waits more.
 // Of the sparks whose inputs are heavy, it takes the one that is nearest to the best size.
 const SparkQueue::Group* Spreading::choose(const Appetite& appetite, Time now) {
   const Vacancy& vacancy = appetite.vacancy;
   const Duration lead = now - vacancy.idle_since - slack_ - (vacancy.is_near ? starved_ : Duration{});
   const std::optional<uint64_t> whim = policy::whim();
   if (appetite.kind != Appetite::Kind::kIdle || vacancy.room_bytes == 0 || busy_share_ < 1 ||
-      !policy::kGifts.applies(whim ? *whim % 2 != 0 : lead > policy::kLeastLead))
+      !policy::kGifts.applies(whim ? *whim % 2 != 0 : lead > std::max(policy::kLeastLead, slack_ / 2)))
     return nullptr;
   const size_t best_bytes = std::min(policy::kBestGiftBytes, most_bytes(appetite) / 4);
   const auto misfit = [&](const SparkQueue::Group& group) {

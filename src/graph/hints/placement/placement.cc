@@ -126,8 +126,11 @@ bool Placement::draws(Name input, Value spark) {
   }
   Use& use = uses_[{input, spark.header().low()}];
   const Entry last = use.spark ? directory.find(use.spark) : kNoEntry;
-  use.is_shared = use.is_shared || (last != kNoEntry && !directory.value(last).is_evaluated() &&
-                                    directory.value(last) != spark);
+  // A loan that was only passed on may have been cancelled, and then never ends here.
+  const Placeholder* loan = tables_.placeholder_at(last);
+  use.is_shared =
+      use.is_shared || (last != kNoEntry && !directory.value(last).is_evaluated() &&
+                        directory.value(last) != spark && (loan == nullptr || !loan->hold.is_let_go));
   if (use.is_shared) return false;
   use.spark = directory.address(directory.name(spark));
   if (is_link_) links_.insert(use.spark);
