@@ -352,9 +352,11 @@ void RootJob::on_tree_ended(Time now) {
   wire::Tally tally = total(now);
   if (!ending_) return context().store.give_trace(job_, render_trace(tally, executable_));
   store::Stats& stats = *tally.mutable_stats();
-  for (std::string& note :
-       explain_speedup(tally, own_tally().stats(), tree().roster().peers().size(), executable_)) {
-    stats.add_notes(std::move(note));
+  // The counters are only this run's, which may have been the job's last moments.
+  if (2 * (now - tree().start()) >= director_.saved_work()) {
+    for (std::string& note :
+         explain_speedup(tally, own_tally().stats(), tree().roster().peers().size(), executable_))
+      stats.add_notes(std::move(note));
   }
   tally.mutable_progress()->set_loss(
       code::name_places(ending_->message, executable_).substr(0, kMostCauseBytes));

@@ -34,6 +34,14 @@ Duration stake_of(Duration reported, Duration work) {
   return reported < kUnboundedStake ? std::min(reported, work) : std::max(work, kLeastStakeOfValues);
 }
 
+// A run that had only just begun has shown no pace.
+bool is_held_up_by_repair(Effort before, Effort since) {
+  constexpr Duration kLeastTime = 2s;
+  constexpr double kLeastShareOfPace = 0.6;
+  return before.time < kLeastTime || since.work_seconds * seconds(before.time) <
+                                         kLeastShareOfPace * before.work_seconds * seconds(since.time);
+}
+
 bool lives_in_memo_tables(uint64_t memo_bytes, uint64_t heap_bytes) {
   constexpr uint64_t kNegligibleBytes = uint64_t{1} << 20;
   return memo_bytes > heap_bytes + kNegligibleBytes;

@@ -11,7 +11,8 @@
 // Lost values are made again by the few nodes that have their recipes, and may need others that are lost. So
 // such a repair can take far longer than the work first did, and snapshots are doubtful meanwhile. A job does
 // not risk that to save a few seconds, and it gives up a repair that is still finding losses once it has
-// lasted for the price.
+// lasted for the price. But it keeps one that leaves its nodes about as busy as they were, since that can
+// cost little more than the work first did.
 //
 // A job whose data is mostly memo entries is the exception. Every node has those, so they make a repair
 // cheap, and a restore dear. If only its root makes sparks, its stake is the longest of them.
@@ -48,6 +49,13 @@ struct LossRecord {
 bool should_go_back(Duration stake, Duration price, uint32_t futile_runs);
 // From what a node has reported, which is unbounded if it keeps values for others, and the job's `work`.
 Duration stake_of(Duration reported, Duration work);
+// The seconds for which a run's threads have worked, in so much time.
+struct Effort {
+  double work_seconds = 0;
+  Duration time{};
+};
+// From the run's effort up to a loss, and since.
+bool is_held_up_by_repair(Effort before, Effort since);
 bool lives_in_memo_tables(uint64_t memo_bytes, uint64_t heap_bytes);
 // As should_go_back(), if a repair is known to need all of the job's `work` again.
 bool should_go_back_from_dead_end(Duration work, Duration price);

@@ -153,6 +153,20 @@ TEST(Deaths, ThatComeTogetherAreOneLoss) {
   }
 }
 
+TEST(Deaths, JustBeforeTheEndLeaveNoNoteOnTheLastMoments) {
+  const Program program = program_at("bench/workloads/queens/Main.hs", {"9", "0"});
+  Trial clean(program, 2, 10ms);
+  const Duration time = clean.finish();
+  ASSERT_THAT(clean.stats().notes(), testing::Contains(HasSubstr("made no sparks")));
+  Trial trial(program, 2, 10ms);
+  ASSERT_FALSE(trial.run_until_answered(trial.network().now() + time * 4 / 5));
+  kill(trial, trial.root().value());
+  trial.start_node(trial.size());
+  trial.finish();
+  EXPECT_EQ(rollbacks(trial), 1);
+  EXPECT_THAT(trial.stats().notes(), testing::IsEmpty());
+}
+
 TEST(Deaths, ThatTakeEveryCopyOfAPartAreRepaired) {
   SnapshotSite site(rounds(), {});
   site.run_for(10s);

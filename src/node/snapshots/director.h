@@ -215,6 +215,9 @@ class Director {
   Time evaluates_since_ = kNever;
   std::optional<Departures::Loss> loss_;  // That has yet to be weighed.
   Time repair_overdue_at_ = kNever;       // Until a snapshot is sound again.
+  policy::Effort effort_before_repair_;
+  double counted_work_seconds_ = 0;
+  double work_seconds_ = 0;  // Unlike the last, it does not fall when a node is lost.
   uint64_t repairs_ = 0;
   std::optional<uint64_t> repairs_when_overdue_;  // At the last commit since then.
   // Of the oldest call of a kernel, which no snapshot holds: now, and at the newest sound one.

@@ -60,6 +60,8 @@ void Director::note_counters(const store::Stats& own, const store::Stats& all) {
                        ? std::optional(bounded_duration(store::counter(all, "max_task_seconds")))
                        : std::nullopt;
   repairs_ = all.repairs();
+  const double counted = store::counter(all, "work_seconds");
+  work_seconds_ += std::max(counted - std::exchange(counted_work_seconds_, counted), 0.0);
   call_age_ = bounded_duration(store::counter(all, "max_kernel_call_seconds"));
   const double spares_lost = store::counter(all, "table_spares_lost");
   if (std::exchange(spares_lost_, spares_lost) < spares_lost) has_met_dead_end_ = departures_.has_lost_any();
@@ -111,8 +113,9 @@ void Director::weigh_losses(Time now) {
     return recall("a node was lost, and a repair might have cost more");
   }
   if (loss.stake > Duration{}) departures_.count_loss(now);
-  if (price && loss.stake == policy::kUnboundedStake)
-    repair_overdue_at_ = std::min(repair_overdue_at_, now + *price);
+  if (!price || loss.stake != policy::kUnboundedStake) return;
+  if (repair_overdue_at_ == kNever) effort_before_repair_ = {work_seconds_, now - tree_.start()};
+  repair_overdue_at_ = std::min(repair_overdue_at_, now + *price);
 }
 
 // After a commit. A doubt alone may be about a value that nothing will ever need.
@@ -123,7 +126,10 @@ bool Director::is_repair_hopeless(Time now) {
   }
   if (now < repair_overdue_at_) return false;
   const std::optional<uint64_t> earlier = std::exchange(repairs_when_overdue_, repairs_);
-  return policy::kGoingBack && earlier && *earlier < repairs_ && price_of_going_back(now);
+  const policy::Effort& before = effort_before_repair_;
+  const policy::Effort since{work_seconds_ - before.work_seconds, now - tree_.start() - before.time};
+  return policy::kGoingBack && earlier && *earlier < repairs_ &&
+         policy::is_held_up_by_repair(before, since) && price_of_going_back(now);
 }
 
 // The next run need not wait for that room. But if most nodes leave, they are being restarted or replaced.

@@ -154,6 +154,22 @@ TEST(Partners, AreOnOtherMachinesAndShareTheLoad) {
   EXPECT_EQ(choose_partners(std::vector<uint32_t>{1, 1}, 0).candidates, std::vector<size_t>{1});
 }
 
+TEST(Losses, ARepairHoldsARunUpOnlyIfItsNodesFallIdle) {
+  EXPECT_FALSE(is_held_up_by_repair({30, 10s}, {50, 20s}));
+  EXPECT_TRUE(is_held_up_by_repair({30, 10s}, {20, 20s}));
+  EXPECT_TRUE(is_held_up_by_repair({0, 100ms}, {20, 20s}));
+}
+
+TEST(MemoEntries, AreSavedAsFarAsTheRunHasEarnedThem) {
+  MemoEntries entries{
+      .own_bytes = 40'000'000, .group_bytes = 320'000'000, .limit_bytes = size_t{4} << 30, .age = 15s};
+  EXPECT_LT(share_of_memo_entries(entries), 0.25);
+  entries.is_restored = true;
+  EXPECT_EQ(share_of_memo_entries(entries), 1);
+  entries.age = 1s;
+  EXPECT_LT(share_of_memo_entries(entries), 0.1);
+}
+
 TEST(Partners, OutnumberATenthOfTheMachinesOrElseFormClosedGroups) {
   for (const size_t count : {10, 11, 20, 30, 300}) {
     std::vector<uint32_t> machines(count);
