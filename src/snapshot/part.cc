@@ -68,6 +68,7 @@ wire::Summary write_part(const Run& run, const Extras& extras, Recollection last
     last.plain.clear();
     return write_part(run, extras, last, sink);
   }
+  if (summary.has_gap() || extras.has_lost_peer) crossings->keep_all_routes();
   size_t imports = 0;
   do {
     for (heap.trace(); imports < heap.remotes().size(); heap.trace()) {

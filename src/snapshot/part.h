@@ -45,6 +45,7 @@ struct Extras {
   std::string log;
   uint32_t epoch = 0;
   bool is_restored = false;  // The run began from a snapshot.
+  bool has_lost_peer = false;
 };
 
 // It changes nothing that a task or another node could see. Throws Error.

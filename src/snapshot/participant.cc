@@ -150,6 +150,7 @@ std::unique_ptr<Writing> Participant::start_writing(uint32_t epoch) {
   Extras extras = host_.extras(output_bytes_);
   extras.epoch = epoch;
   extras.is_restored = is_restored_;
+  extras.has_lost_peer = !lost_peers_.empty();
   if (std::exchange(must_trace_all_, false)) last_.plain.clear();
   const auto write = [&](const blob::Sink& sink) {
     if (joiner_ && !joiner_->is_done()) throw Error("the last one is still being restored");

@@ -289,6 +289,21 @@ TEST(LeanParts, AreSmallerAndOutliveTwoDeaths) {
   EXPECT_LT(bytes_with(Switch::Setting::kOn), 0.9 * bytes_with(Switch::Setting::kOff));
 }
 
+TEST(LeanParts, AreNotWrittenWhileAValueIsLost) {
+  const RepairsOnly repairs_only;
+  graph::kLeanParts.set(Switch::Setting::kOn);
+  const Program program = workload("bigheap", {"10000", "6", "1", "3"});
+  SnapshotSite site(program, {.is_shared = true});
+  site.run_for(15s);
+  kill(site, site.beside_root(1));
+  ASSERT_TRUE(site.await_commits(1, 10s));
+  site.kill_root();
+  site.finish();
+  graph::kLeanParts.set(Switch::Setting::kDefault);
+  EXPECT_EQ(site.lost_seconds(), 0);
+  EXPECT_EQ(rollbacks(site), 1);
+}
+
 TEST(Notices, InTheMiddleOfATablesRoundCostLessThanThatRound) {
   const Program program = program_at("bench/tables/regroup/Main.hs", {"even", "20000", "5"});
   const double clean = seconds_with(program, 10ms, Way::kNotice, {}, 0);

@@ -20,7 +20,8 @@
 // Note [Lean parts]
 // A sound snapshot has every value that it names, so only a later death needs the recipe of such a value. But
 // recipes can keep as much again as the tasks do: all of a table's earlier rounds, at its maker. If they keep
-// much, a part leaves those out. A run from it then goes back again where it might have repaired.
+// much, a part leaves those out. A run from it then goes back again where it might have repaired. A node
+// that knows of a loss keeps them all, since a run from a doubtful snapshot needs them.
 //
 // Note [Guards]
 // Any part but the root's may lack a value, since its lender runs a loan again if that fails. A plain link
@@ -67,6 +68,8 @@ class CrossingsWriter final : private Exports {
 
   // A value that means the same as a Remote, or else that Remote.
   [[nodiscard]] Value replace(Value remote) const;
+  // For a snapshot that may be doubtful, before the next call. See Note [Lean parts].
+  void keep_all_routes() { is_lean_ = false; }
   // For each Remote that remains, in the order of their stand-ins. Throws Error if it is no placeholder.
   void add_import(Value remote);
 
