@@ -41,10 +41,12 @@ Only the last was built. A part that is begun is never begun again, so a list th
 | --- | --- | --- |
 | A death, a pause, a cut | A verdict is computed again, like any thunk | `Search.ParAny*UnderFaults` |
 | A full node | A stuck element is tried again, at last alone, and then with no attempt. Slices grow fourfold each time | `test_par_any.py` |
-| An element that needs the answer | It is stuck, and gives `<<loop>>` only if no other is true | `library/search_any` |
+| An element that needs the answer | It is tried again and again, unless it alone is left | `library/search_any` |
 | Itself | Attempts nest | The same |
 | A snapshot | The board, with the last find, is saved as for `minimise` | None of its own |
 
-A stuck element comes before a failure to its left. It may be stuck only because an outer search is waiting, and be true after all.
+**A wrong guess that broke the promise.** The driver at first waited, with no attempt, for the leftmost element that had been in a cycle twice. I took cycles between searches for exotic, but reachability in a lazy array makes them.
+`d = parAny id [d, e]; e = parAny id [d, True]` gave `<<loop>>` under `eval` and `True` on a cluster. Now the driver waits only for an element that is the whole answer. The price is that two elements which
+both need the answer never give `<<loop>>`. That would need a search for knots among the waits of all nodes.
 
 **What is left.** What a loser adds to shared data stays, as under `minimise`. If that fills the memory, the program starts again with slices of 4 s, and can fail again.

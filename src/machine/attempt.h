@@ -25,13 +25,14 @@ namespace lazuli::machine {
 inline constexpr Value kAttemptFailed = Value::small_word(-1);
 inline constexpr Value kAttemptOverdue = Value::small_word(-2);
 inline constexpr Value kAttemptStuck = Value::small_word(-3);
+inline constexpr Value kAttemptFull = Value::small_word(-4);  // Stuck for memory.
 
 // A lost value is not the program's to judge: it meets that failure when it demands the goal.
 inline Value verdict(const Outcome& end, Duration ran) {
   if (end.kind == Outcome::Kind::Failed) {
     const Reason reason = reason_of(end.value);
     if (reason == Reason::Error || reason == Reason::Loop) return kAttemptFailed;
-    if (reason == Reason::Memory) return kAttemptStuck;
+    if (reason == Reason::Memory) return kAttemptFull;
   }
   return Value::small_word(ran / 1us);
 }

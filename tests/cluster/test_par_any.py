@@ -3,6 +3,7 @@
 import subprocess
 
 import pytest
+from known_bugs import known_bug
 from programs import LAZULI
 
 HEADER = """
@@ -31,6 +32,19 @@ def test_an_element_that_exhausts_memory_has_not_ended(program):
     source = program(HEADER + 'main = print (parAny id [error "the first", hoards 1, False])\n')
     done = subprocess.run([LAZULI, "eval", "--memory=32M", source], capture_output=True, text=True, timeout=120)
     assert done.returncode == 1 and "out of memory" in done.stderr
+
+
+def test_an_element_that_needs_the_answer_is_a_loop_once_it_alone_is_left(make_cluster, program):
+    source = program(HEADER + 'main = let it = parAny id [not (works 1), it, error "later"] in print it\n')
+    assert "<<loop>>" in subprocess.run([LAZULI, "eval", source], capture_output=True, text=True, timeout=120).stderr
+    assert "<<loop>>" in make_cluster(2, "--threads=2").fails(1, "run", source)
+
+
+@known_bug("no search can tell that the others in a cycle are stuck too")
+def test_two_elements_that_need_the_answer_are_a_loop(program):
+    source = program(HEADER + "main = let it = parAny id [it, not it] in print it\n")
+    done = subprocess.run(["prlimit", "--cpu=3", LAZULI, "eval", source], capture_output=True, text=True, timeout=120)
+    assert "<<loop>>" in done.stderr
 
 
 def test_the_last_find_is_shown_after_the_job(make_cluster, program):

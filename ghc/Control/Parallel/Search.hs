@@ -35,11 +35,11 @@ parAny :: (a -> Bool) -> [a] -> Bool
 {-# NOINLINE parAny #-}
 parAny test items = unsafePerformIO $ do
   answer <- newEmptyMVar
-  let judge x = try (evaluate (test x)) >>= \verdict -> case verdict of
+  let judge x = outcomeOf (test x) >>= \verdict -> case verdict of
         Right True -> verdict <$ tryPutMVar answer verdict
         _ -> return verdict
       -- It carries the outcomes of the elements that were slow or failed, the last first.
-      go earlier list = try (evaluate list) >>= \cell -> case cell of
+      go earlier list = outcomeOf list >>= \cell -> case cell of
         Right (x : later) -> newEmptyMVar >>= \done -> beside (judge x >>= putMVar done) (timeout 10000 (readMVar done)) $
           \outcome -> case outcome of
             Just (Right _) -> go earlier later
@@ -47,9 +47,13 @@ parAny test items = unsafePerformIO $ do
         _ -> do
           outcomes <- mapM readMVar (reverse earlier)
           void (tryPutMVar answer (False <$ sequence_ outcomes <* cell))
-  bracket (forkIOWithUnmask (\unmask -> unmask (go [] items))) killThread (\_ -> readMVar answer)
-    >>= either (\failure -> throwIO (failure :: SomeException)) return
+  driver <- forkIO (go [] items)
+  -- This thread has no handler, so that it can be stopped and the search taken up again.
+  _ <- forkIO (readMVar answer >> killThread driver)
+  readMVar answer >>= either throwIO return
   where
+    outcomeOf :: a -> IO (Either SomeException a)
+    outcomeOf = tryJust (\e -> if fromException e == Just ThreadKilled then Nothing else Just e) . evaluate
     -- Only a thread that is still running has to be stopped at the end.
     beside action wait next = do
       thread <- forkIO action

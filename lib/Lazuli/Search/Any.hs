@@ -40,7 +40,7 @@ data Search a = Search
   , opened :: !Int -- ^ The elements before the rest.
   , stride :: !Int -- ^ How many to take from it next.
   , pace :: !Pace
-  , stuck :: ![(Int, a)] -- ^ The fault may have been another's, so each is tried again until it has been alone.
+  , stuck :: ![(Int, a)] -- ^ For memory. That may be another's fault, so each is tried until it has been alone.
   , isAlone :: !Bool
   , hopeless :: !(IntMap.IntMap a) -- ^ Stuck even then.
   , failure :: !(Maybe (Int, Finding)) -- ^ The leftmost.
@@ -94,9 +94,13 @@ visit at first part search = case (attempt (slice search) (awaiting goal), items
   (Ended took position, elements)
     | position >= 0 -> Just (elements !! position)
     | otherwise -> spend took at {hasAdvanced = hasAdvanced at || place at == 1} (paced took without)
+  (Stuck Cycle, [x])
+    | width search == 1, None <- rest search, isOnlyHope first search ->
+        if verdict part >= 0 then Just x else spend 0 at without
+    | otherwise -> spend (slice search) at overdue
   (Overdue, _) | size part == 1 || credit at > slice search -> spend (slice search) at (paced (slice search) overdue)
   (Failed, [_]) -> spend 0 at (failAt first goal without)
-  (Stuck, [x])
+  (Stuck Memory, [x])
     | isAlone search -> spend 0 at without {hopeless = IntMap.insert first x (hopeless search)}
     | otherwise ->
         spend 0 at without {stuck = stuck search ++ [(first, x)], slice = min mostMicros (4 * slice search)}
@@ -117,6 +121,11 @@ visit at first part search = case (attempt (slice search) (awaiting goal), items
       | otherwise =
           let next = place now + 1
            in turn now {place = next, from = first + 1, credit = slice search * reach search `quot` next}
+
+-- | Whether, with nothing else open, the answer is whatever becomes of the element at an index. Only then may the driver
+-- wait for one that is in a cycle. Another search in that cycle may yet find its way out, and so free the element.
+isOnlyHope :: Int -> Search a -> Bool
+isOnlyHope index search = null (stuck search) && null (hopeless search) && all ((> index) . fst) (failure search)
 
 -- | Parts are as small as they can be while the driver keeps up, which takes it a few microseconds for each.
 adjusted :: Int -> Int -> Pace -> Pace
@@ -160,7 +169,9 @@ widen search = case (rest search, pace search) of
       _ | stride search > 1 -> search {stride = 1}
       Overdue -> search
       Failed -> failAt (opened search) (lengthUpTo 1 list) search {rest = None}
-      Stuck -> search {rest = StuckAt list}
+      Stuck Cycle | width search == 0 && isOnlyHope (opened search) search -> list `pseq` search
+                  | otherwise -> search
+      Stuck Memory -> search {rest = StuckAt list}
   _ -> search
 
 -- | It evaluates only the cells that it passes.

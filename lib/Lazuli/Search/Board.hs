@@ -2,7 +2,7 @@
 
 -- | What a search asks of the runtime. All of it depends on timing, and none of it may decide the answer.
 module Lazuli.Search.Board
-  ( Board, Key (..), Verdict (..), openBoard, isInOrder, closeBoard, shareBest, shareTime, attempt, packWords, unpackWords
+  ( Board, Key (..), Verdict (..), Cause (..), openBoard, isInOrder, closeBoard, shareBest, shareTime, attempt, packWords, unpackWords
   , keyWords, wordsKey, doubtful, isDoubtful, shareBound, shareText, shareFind, isSpread, varyingMark
   ) where
 
@@ -99,7 +99,9 @@ utf8 code
 
 -- | What became of an attempt. 'Ended' has its running time, in microseconds. One that is 'Stuck' has run out of
 -- memory, or waits for the search itself.
-data Verdict a = Ended !Int !a | Failed | Overdue | Stuck
+data Verdict a = Ended !Int !a | Failed | Overdue | Stuck !Cause
+
+data Cause = Cycle | Memory
 
 -- | Evaluates in a task of its own, which is given up after so many microseconds.
 attempt :: Int -> a -> Verdict a
@@ -107,7 +109,8 @@ attempt :: Int -> a -> Verdict a
 attempt micros x = case attemptFor x micros of
   -1 -> Failed
   -2 -> Overdue
-  -3 -> Stuck
+  -3 -> Stuck Cycle
+  -4 -> Stuck Memory
   took -> Ended took (lazy x)
 
 keyWords :: Maybe Key -> [Int]

@@ -119,7 +119,7 @@ visit this@(Pass problem (Turn board number turnMicros maxDepth) top) before ind
       _ | fuel scene > 1 -> visit this scene {fuel = 1} index count nodes
       Overdue -> postponed
       Failed -> withCost (\cost -> solution (Key cost [index]))
-      Stuck -> withCost $ \cost ->
+      Stuck _ -> withCost $ \cost ->
         doubt cost (dived diveMicros (diveOf problem limits 1 (parentCost scene) index nodes))
   where
     !micros = shareTime board number (microsLeft before)
@@ -145,7 +145,7 @@ visit this@(Pass problem (Turn board number turnMicros maxDepth) top) before ind
       Ended _ own -> use (max (parentCost scene) own)
       Failed -> solution (Key (parentCost scene) [index])
       Overdue -> postponed
-      Stuck -> doubt (parentCost scene) (use (max (parentCost scene) (boundOf problem (nodes !! 0))))
+      Stuck _ -> doubt (parentCost scene) (use (max (parentCost scene) (boundOf problem (nodes !! 0))))
     solution key = continue (Just key) 1 siblings
     doubt cost anyway = let key = doubtful (Key cost [index]) in if whole key `elem` needed problem then anyway else solution key
 

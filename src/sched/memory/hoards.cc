@@ -71,7 +71,7 @@ std::optional<Stamp> Tasks::evict(TaskRecord& task, Value failure, int round) {
   }
   if (task.attempter != nullptr) {
     const std::scoped_lock guard(lock_);
-    enqueue(conclude(task, machine::kAttemptStuck), /*is_fresh=*/true);
+    enqueue(conclude(task, machine::kAttemptFull), /*is_fresh=*/true);
   }
   fail(task, failure);
   return spared;

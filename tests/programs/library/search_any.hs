@@ -43,6 +43,13 @@ reaches 0 _ = True
 reaches total numbers =
   (if length numbers > 9 then parAny else any) id [reaches (total - n) rest | n : rest <- scanr (:) [] numbers, n <= total]
 
+-- Whether each vertex of a graph with cycles leads to vertex 0. The last edge of each goes to an earlier one.
+leadsHome :: Int -> [Bool]
+leadsHome seed = reverse answers
+  where
+    answers = True : [parAny (answers !!) (edges v r) | (v, r) <- zip [1 .. 5] (randoms seed)]
+    edges v r = [1 + r `div` 5 ^ k `mod` 5 | k <- [0 .. r `mod` 3]] ++ [r `mod` v]
+
 main :: IO ()
 main = do
   [first, lists] <- map read <$> getArgs
@@ -52,4 +59,7 @@ main = do
   print (parAny undefined (drop first ""), parAny (== 9000 + first) [1 ..], parAny (< 0) [1 .. 9000 + first])
   print [reaches (total + 2 * (first `mod` 9)) [2, 4 .. 26] | total <- [51, 100]]
   print (let answer = parAny id [answer, not answer, first >= 0] in answer)
+  print (let { d = parAny id [d, e]; e = parAny id [d, first >= 0] } in d)
+  print (let { a = parAny id [b, first >= 0]; b = parAny id [parAny id [b], a] } in (b, a))
+  print (all (and . leadsHome) (take lists [first ..]))
   print [parAnyShowing display even [1, 2 * first] | display <- [const undefined, show . passes . Endless . toInteger]]
