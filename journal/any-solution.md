@@ -49,4 +49,4 @@ Only the last was built. A part that is begun is never begun again, so a list th
 `d = parAny id [d, e]; e = parAny id [d, True]` gave `<<loop>>` under `eval` and `True` on a cluster. Now the driver waits only for an element that is the whole answer. The price is that two elements which
 both need the answer never give `<<loop>>`. That would need a search for knots among the waits of all nodes.
 
-**What is left.** What a loser adds to shared data stays, as under `minimise`. If that fills the memory, the program starts again with slices of 4 s, and can fail again.
+**What is left.** A node with a disk spills hoarding elements before it ends them: beside three, a winner of 0.9 s took 58 s on a node of 500 MB with 2 GB of disk. What a loser adds to shared data stays, as under `minimise`. If that fills the memory, the program starts again with slices of 4 s, and can fail again.

@@ -24,7 +24,7 @@ The means are of 19 blind programs, whose profiles I had read, of 38 from `bench
 | Dividing without first testing for 32-bit operands. Not committed: it would slow older processors | 0.98 on the eight that divide most | `apollonian` 0.84, and no other |
 | Up to 128 machine words are sorted by counting, in a [vector loop](vector-loops.md) (a3cfecff). Removed again | 1.01 on the six that sort | `bisection` 0.89, `parsimony` 1.07 |
 
-Together they leave the eight trees of `bench/baselines/compare.py` at 2.7 times C++'s time, by the clock on a crowded machine, against 3.0 on another processor before. The aim of 2.2 is **missed**. `postwords` (5.5) compares linked strings,
+Together they leave the eight trees of `bench/baselines/compare.py` at 2.7 times C++'s time, by the clock on a crowded machine, against 3.0 on another processor before. The later rows changed none of the eight. The aim of 2.2 is **missed**. `postwords` (5.5) compares linked strings,
 `snakes` (3.7) stores a list for `null`, and `spinglass` (2.9) and `onefactor` (2.8) open their arrays before each short loop.
 
 **Sorting.** The first element of two or more words depends on them all, so sorting at once changes no laziness. A list of one is left alone, which is what an earlier prototype got wrong. A longer list keeps the lazy
