@@ -86,7 +86,7 @@ TEST(Tables, EvenOneWhoseSpareWasStillOnItsWay) {
 // The 15-puzzle on four nodes. `strike` comes once so many megabytes of mail and spares have passed, of
 // about 100.
 store::Stats puzzle_struck_at(size_t megabytes, Duration snapshot_interval,
-                              const std::function<void(Cluster&)>& strike) {
+                              const std::function<void(Cluster&)>& strike, Duration slice = 200us) {
   spdlog::set_level(spdlog::level::off);
   const ScopedSwitch no_race(policy::kRace, false);
   const ScopedSwitch no_retreat(policy::kRetreat, false);
@@ -94,7 +94,7 @@ store::Stats puzzle_struck_at(size_t megabytes, Duration snapshot_interval,
   Cluster cluster(1,
                   {.nodes = 4,
                    .settings = {.snapshots = {.interval = snapshot_interval}, .safe_points_per_run = 20000},
-                   .slice = 200us},
+                   .slice = slice},
                   kProgram);
   size_t bytes = 0;
   cluster.network().set_tap([&](const net::Address&, net::Message& message) {
@@ -126,6 +126,22 @@ TEST(Tables, ADeathInAnyPartOfALevelRepeatsOnlyThatNodesMail) {
     EXPECT_LT(bytes_posted(stats), 1.4 * clean_bytes);
     EXPECT_LT(stats.graph_bytes_sent(), clean_bytes / 10);
   }
+}
+
+// The newcomer is idle, and has no plan.
+TEST(Tables, ANodeThatJoinsDuringARepairLeavesItAlone) {
+  const store::Stats stats = puzzle_struck_at(
+      45, 1h,
+      [](Cluster& cluster) {
+        const size_t victim = (cluster.root().value_or(0) + 1) % 4;
+        cluster.network().crash(cluster.address(victim));
+        cluster.start_node(victim);
+      },
+      /*slice=*/50ms);
+  EXPECT_EQ(later_runs(stats), 0);
+  EXPECT_GT(store::counter(stats, "table_shards_sent_on"), 0);
+  EXPECT_LE(store::counter(stats, "table_rounds_repeated"), 2);
+  EXPECT_EQ(store::counter(stats, "table_inquiries"), 0);
 }
 
 TEST(Tables, ALevelThatASnapshotHasCutIsPostedAgain) {
