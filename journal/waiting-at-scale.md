@@ -49,7 +49,7 @@ A shard of `levels` is rebuilt from a spare of every level. Its owner has merged
 | One partner for all of a shard's levels, which replays them | Each death moves every partner, so all is sent again |
 | **Post all that the shard has seen, once its chain is broken** | Once for about two nodes' shards after a death, and for all after a restore. The older spares stay |
 
-That alone left half of the later deaths in larger searches fatal. Two more faults showed only with several deaths, or with a node that joins:
+With that alone, 5 of 12 larger simulated searches still started again or, in one case, did not end. Two more faults showed only with several deaths, or with a node that joins:
 
 - A maker that fetched one lost shard **read ahead** all other nodes' shards, in part. Several levels share a block, so the route to a missing one could lead through a recipe that needed it.
   A shard's box is now never read ahead, and a repair brings the maker only an outer box. `toList` asks for the next eight boxes by sparks, and takes as long as it did.
