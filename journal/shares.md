@@ -1,6 +1,6 @@
 # Shares, and the critical path of programs that share data
 
-**Status:** in use. One region for a whole share, and one batch for each pair of nodes, were not built.
+**Status:** in use, but for `habits` and `forerunners` ([why](columns.md)). One region for a whole share, and one batch for each pair of nodes, were not built.
 
 **Problem.** On the second blind set, eight nodes of four threads had 2.3 times the speed of one on the programs that share data. The target is 2.8, and one heap with 32 threads has 4.2.
 
