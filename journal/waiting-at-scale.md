@@ -30,6 +30,10 @@ mail on two sites. None does now, and that case takes 1.16 times one site's time
 | Before | 83.4 s | 26.5 s | 52 s, on 38 |
 | Any thread files, and long levels are guessed | 75.4 s | 31.7 s | 32.1 s |
 | Larger rings, faster kernels, and spares before mail | 65.0 s | 27.5 s; 23.4 without the race | 31.2 s |
+| No long guesses, spaced pauses, and more shared sources | | 34.3 s | 40.3 s |
+
+Each row had other machines, so **the rows do not show what each change gains**. In the last, the hosts took 15% of the time, for 6 to 10% in the second, and one machine held up the last level for 3 s.
+Spacing the pauses did not plainly help: the worst node was still paused for 7 s. [Where the time goes](where-the-time-goes.md) has the later runs.
 
 ## Overlapping levels lost
 
