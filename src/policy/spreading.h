@@ -10,6 +10,13 @@
 namespace lazuli::policy {
 
 inline Hint kGifts{"gifts"};
+// Gifts go to any idle node, and not only to one that has no part of its own, as when it has just joined.
+// With uneven traffic on six nodes of one machine, that raises the share of busy threads from 55% to over
+// 70%. It is off because on 32 machines it lowered that from 29% to 20%. Turn it on for a job of hundreds of
+// walks, in which one node is always last. See journal/gifts.md.
+inline Switch kEvenHeaps{"even_heaps", false};
+// A node has no part of its own if its heap is under this much and twice what it has been given.
+inline constexpr size_t kEmptyHeapBytes = size_t{8} << 20;
 // Idle time is forgotten at this rate.
 inline constexpr Duration kSlackMemory = 16s;
 // A smaller lead in slack is noise, or a job that is over soon. With the memory, it is a sixteenth of the

@@ -10,6 +10,7 @@
 #include "graph/hints/copies/grown_names.h"
 #include "graph/names/varying.h"
 #include "machine/spill/bales.h"
+#include "policy/spreading.h"
 
 namespace lazuli::graph {
 namespace {
@@ -164,6 +165,9 @@ size_t Gifts::room_bytes() {
   if (tables_.options.self == tables_.options.root) return 0;
   if (arriving_ && machine::is_spilled(arriving_.get())) return 0;
   arriving_ = {};
+  const size_t taken_bytes = tables_.machine.bales().counters().opened_bytes;
+  const bool has_own_part = tables_.heap.old_bytes() > policy::kEmptyHeapBytes + 2 * taken_bytes;
+  if (has_own_part && !policy::kEvenHeaps && !policy::kGifts.is_forced()) return 0;
   const size_t most_bytes = tables_.heap.limit_bytes() / 8 * 5;
   return most_bytes - std::min(most_bytes, tables_.heap.old_bytes() + tables_.machine.bales().held_bytes());
 }
