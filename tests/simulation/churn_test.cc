@@ -167,6 +167,28 @@ TEST(Deaths, JustBeforeTheEndLeaveNoNoteOnTheLastMoments) {
   EXPECT_THAT(trial.stats().notes(), testing::IsEmpty());
 }
 
+TEST(Deaths, OfANodeThatHasGivenItsPartAreWeighedWithThatSnapshot) {
+  spdlog::set_level(spdlog::level::off);
+  Cluster cluster(
+      1,
+      {.nodes = 4, .settings = {.snapshots = {.interval = 10s}, .safe_points_per_run = 500}, .slice = 10ms},
+      rounds());
+  cluster.submit();
+  net::SimNetwork& network = cluster.network();
+  ASSERT_TRUE(network.run_until([&] { return cluster.snapshots() == 1; }, network.now() + 1min));
+  const size_t root = cluster.root().value();
+  network.run_for(9700ms);
+  network.pause(cluster.address((root + 1) % 4));
+  network.run_for(600ms);
+  kill(cluster, (root + 2) % 4);
+  network.run_for(300ms);
+  ASSERT_EQ(cluster.snapshots(), 1);
+  network.resume(cluster.address((root + 1) % 4));
+  ASSERT_TRUE(cluster.run_until_answered(network.now() + 1h));
+  EXPECT_EQ(cluster.answer(), rounds().evaluate());
+  EXPECT_EQ(rollbacks(cluster), 1);
+}
+
 TEST(Deaths, ThatTakeEveryCopyOfAPartAreRepaired) {
   SnapshotSite site(rounds(), {});
   site.run_for(10s);
@@ -289,7 +311,7 @@ TEST(LeanParts, AreSmallerAndOutliveTwoDeaths) {
   EXPECT_LT(bytes_with(Switch::Setting::kOn), 0.9 * bytes_with(Switch::Setting::kOff));
 }
 
-TEST(LeanParts, AreNotWrittenWhileAValueIsLost) {
+TEST(LeanParts, StillRepairWhatWasLostBeforeTheCut) {
   const RepairsOnly repairs_only;
   graph::kLeanParts.set(Switch::Setting::kOn);
   const Program program = workload("bigheap", {"10000", "6", "1", "3"});

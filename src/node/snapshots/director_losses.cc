@@ -100,11 +100,14 @@ void Director::weigh_losses(Time now) {
   if (std::exchange(has_met_dead_end_, false) && price && policy::should_go_back_from_dead_end(work, *price))
     return recall("a shard of a table was lost, and so was its spare");
   if (!loss_) return;
+  const Duration stake = stake_of(loss_->stake, now);
+  const bool goes_back = price && policy::should_go_back(stake, *price, departures_.record(now).futile_runs);
+  // The node may have given its part already. Otherwise the cut is about to fail.
+  if (!goes_back && state_ == State::kCutting) return;
   const Departures::Loss loss = *std::exchange(loss_, std::nullopt);
-  const Duration stake = stake_of(loss.stake, now);
   spdlog::debug("{} nodes are lost, with {:.2f} s at stake, and going back costs {:.2f} s", loss.nodes.size(),
                 seconds(stake), seconds(price.value_or(Duration::max())));
-  if (price && policy::should_go_back(stake, *price, departures_.record(now).futile_runs)) {
+  if (goes_back) {
     for (const net::Peer& node : loss.nodes) {
       if (!tree_.roster().is_present(tree_.roster().place_of(node).value_or(0)))
         lessons_.add_unfit_hosts(node.bytes());
