@@ -1,6 +1,6 @@
 # Going back to a snapshot when a node is lost
 
-In use, since fb5c7e13.
+In use, since fb5c7e13. The changes under "The table of targets" are in 84a62bad and a27dfdc4.
 
 ## The problem
 
@@ -69,7 +69,7 @@ and found these causes. The figures are single runs on four one-thread nodes, on
 [Cheaper cuts and loads](blobs.md) came at the same time. With them `bigheap` went from over 3 to 2.56.
 
 The table's result did not repeat: a later run on more crowded cores was over 3.1. `levels` is over 3.2 in every run. Its parts take 0.5 to 1.5 s to load, and a level takes about a second, so
-most runs end before their first cut. In both, the root's part grows with each restore, by about its share of one table. Restored recipes have no lease, which may be why.
+most runs end before their first cut. In both, the root's part grew: see below.
 
 We considered saving all memo entries, each by the node that made it. A restore would then file every entry on every node, at about 50 ns each, though
 most of those of `ones` are never used again. That was not built.
@@ -96,4 +96,62 @@ most of those of `ones` are never used again. That was not built.
 - We dropped the cut between exchanges once sources could post again, as it seemed to gain only half a round. But a run that lasts two rounds is then cut in mid-exchange again.
 - Two silent deaths at one moment can cost two rollbacks. The first restore chooses a host whose silence nobody has noticed yet.
 
-The daily replacement of 1,000 machines has not been simulated. A test of it is in `churn_test.cc` at 24d6e77d, but its clean run had not ended after five minutes.
+## The table of targets
+
+`bench/churn.py` now divides each run's time by the nodes' logs. This was its first run on an idle machine, at 13e8dba7, with eight nodes and a loss every 15 s. The last five columns are seconds of the run with deaths.
+
+| Job | Clean, s | Deaths | Notices | A third | Until the next run | Loading | Thrown away | Pauses | The rest, less the clean run |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `sat` | 99 | 1.03 | | | 0.3 | 0.2 | 0.8 | 1.8 | 0 |
+| `tsp` | 137 | 1.05 | | | 0.6 | 0.2 | 0.7 | 0.8 | 4 |
+| `regroup` | 142 | 0.99 | 0.96 | Cut off | 0.6 | 0.9 | 4.5 | 1.9 | -9 |
+| `ones` | 131 | 1.40 | 1.64 | 1.05 | 0.2 | 0.6 | 0.9 | 9.1 | 41 |
+| `bigheap` | 215 | Cut off at 1.21 | 1.04 | Cut off | 3.7 | 16 | 19 | 15 | |
+| `kemeny` | 180 | Cut off at 1.44 | 1.17 | 0.90 | 13 | 11 | 93 | 8.3 | |
+| `levels` | 52 | Cut off at 2 | 1.19 | Cut off | 0.5 | 3.1 | 54 | 0.8 | |
+
+So noticing a loss and starting a run cost under 0.1 s, and three jobs had three different troubles. All figures below are single runs on four nodes of a machine with a load of 50 to 100.
+
+### Memo tables: slow after a restore
+
+A part kept 4 MiB of entries, and each node much the same ones. In `ones` about half of all entries are used again, so each restore cost 9 s. A newcomer after a repair cost 2 s.
+
+| Option | With a death every 2 s | Verdict |
+| --- | --- | --- |
+| Each node saves the entries that it has looked up, as before | 2.79 | |
+| The nodes divide the table among their parts, save all of it, and push their shares after a restore | Over 4 | Each node files every entry, which takes 0.4 s of each 2 |
+| The same, but only as much as the run's age has earned | 2.7 | Chosen. Long runs keep everything |
+| And a job that lives in its memo tables repairs a loss, and the referee waits while the shares are pushed | 1.88 | Chosen. It went back 5 times in 15, not 24 in 27 |
+| Each node logs all that it files, and saves the log as it grows | Not built | It needs no pushing, but 40% more memory, and a copy for each node on the disk |
+| Tables outlive a worker | Not built | Filing is most of the cost, so they would have to be in shared memory |
+
+### `levels`: the root's part grew
+
+We had blamed the restores. But in a clean run, too, the root's recipes keep all of its earlier shards: 871 MB, where its tasks needed 384. A restore has no spares, so those recipes could only repeat every round.
+A part now leaves them out. After five restores the parts had 390 to 470 MB, where the root's had had 690 and the others' 410. Loading went from 1.6 s to 0.7 s a restore, and the job from over 2 to 1.9, with a death every 10 s.
+
+What is left is the disk. A cut pauses for 0.3 s, but is committed 1.5 s later, since four nodes write 200 MB each, twice. With the wait for a level's end, about 3 s are thrown away at each death. And the job has no snapshot to speak of until its first loss.
+
+### `kemeny`: a repair that was given up
+
+Its heap grows so fast that it has no recent snapshot at its first loss, so it repairs. Lost parts of its pool are needed only much later, so its snapshots stay doubtful, and it gave up after 28 s and lost all of them.
+With repairs alone the same job took 1.42 times as long, where giving up took over 2.5. So a repair is now kept while the nodes stay busy. A death in the middle of a cut was also weighed against the snapshot before, though the dead node's part had arrived.
+
+This is not settled. Two runs with the first change were unfinished at over 2. In one the root died after 40 s, and the doubtful snapshot was of no use. A cut pauses the root for 4 to 6 s a gigabyte of scattered `Map` nodes, and every other node waits for it.
+
+### Shared arrays
+
+With a notice every 5 s, the parts of `workloads/memo` grew to 280 to 540 MB each, for a table of 128 MB. After each restore every node fetched the array again, and all its cells. With one address for all copies they stayed under 180 MB.
+The job still had not ended at twice its clean time, and we have not found why. We first saved only the identity of lazy arrays, but this one's cells are too dear to travel as thunks.
+
+### Jobs that seemed to hang
+
+Seven of a tester's 308 jobs were still running 90 to 150 s after their faults. We ran six of them again, each with and without faults. All kept printing or ended, and all were about as slow with no fault. Most spill, on nodes of 48 to 96 MB.
+
+### What stands in the way
+
+- A silent death is noticed after 2 s, and going back throws those away too. At one every 15 s that alone is 1.15. Only loading the lost part on a survivor would keep them.
+- Snapshots cannot both cost under 3% and protect a heap that grows by 100 MB a second. Such a job pays for its first loss with all its work, or with a repair.
+
+The daily replacement of 1,000 machines has not been shown. `churn_test` has it as a test to run by hand. It takes 5 s for each virtual second, mostly in the nodes' counters.
+After an hour, the clean run had done 600 s and the other 520 s, with six deaths, the root's among them. Both were still committing snapshots, and neither had ended.
