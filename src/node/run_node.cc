@@ -89,11 +89,14 @@ SnapshotSettings snapshot_settings(const NodeOptions& options) {
   return settings;
 }
 
+size_t memory_of(const NodeOptions& options) {
+  return options.memory_limit_bytes == 0 ? SystemMemory().limit_bytes() : options.memory_limit_bytes;
+}
+
 Settings make_settings(const NodeOptions& options, const store::Crash& previous_crash,
                        const WorkerProcesses& workers) {
   const auto own_bytes = [&] { return resident_bytes(getpid()) + workers.resident_bytes(); };
-  const size_t memory_bytes =
-      options.memory_limit_bytes == 0 ? SystemMemory().limit_bytes() : options.memory_limit_bytes;
+  const size_t memory_bytes = memory_of(options);
   const store::MemoryKills kills = read_memory_kills();
   return {.name = options.name,
           .replicas = options.config.replicas,
@@ -139,10 +142,11 @@ NodeCounters counters_of(const Node& node) {
 }  // namespace
 
 void run_node(const NodeOptions& options, Zygote& zygote) {
-  keep_freed_pages(2 * worker::SharedMemory::bytes_for(options.threads));
+  const size_t ring_bytes = worker::SharedMemory::bytes_for(options.threads, memory_of(options));
+  keep_freed_pages(2 * ring_bytes);
   MemoryReserve::keep(kReserveBytes, net::StopSignals::is_raised);
   MemoryReserve::share_with_threads();
-  WorkerProcesses workers(zygote, options.threads, net::kServerStuckAfter, options.data_dir);
+  WorkerProcesses workers(zygote, ring_bytes, net::kServerStuckAfter, options.data_dir);
   const auto transport = net::SocketTransport::open({.credential = options.config.credential,
                                                      .listen = options.listen,
                                                      .emulation = options.emulation,

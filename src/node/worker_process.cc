@@ -48,7 +48,7 @@ WorkerProcess::WorkerProcess(WorkerProcesses& shop, Relay& relay, std::string na
       relay_(&relay),
       name_(std::move(name)),
       most_bytes_(most_bytes),
-      memory_(worker::SharedMemory::make_file(shop.threads_)),
+      memory_(worker::SharedMemory::make_file(shop.ring_bytes_)),
       disk_(Disk::make_file(shop.disk_folder_, disk_bytes)),
       bell_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)),
       next_look_(now() + net::Watchdog::kLookInterval) {

@@ -38,10 +38,10 @@ class Unborn : public WorkerLink {
 
 }  // namespace
 
-WorkerProcesses::WorkerProcesses(Zygote& zygote, size_t threads, Duration patience,
+WorkerProcesses::WorkerProcesses(Zygote& zygote, size_t ring_bytes, Duration patience,
                                  std::filesystem::path disk_folder)
     : zygote_(zygote),
-      threads_(threads),
+      ring_bytes_(ring_bytes),
       disk_folder_(std::move(disk_folder)),
       patience_(patience),
       least_allowance_(net::Watchdog::usual_allowance(patience)) {

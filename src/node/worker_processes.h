@@ -19,7 +19,7 @@ class WorkerProcess;
 class WorkerProcesses : public Workshop {
  public:
   // A worker is stuck once it has neither read its letters nor computed for `patience`: see net/watchdog.h.
-  WorkerProcesses(Zygote& zygote, size_t threads, Duration patience, std::filesystem::path disk_folder);
+  WorkerProcesses(Zygote& zygote, size_t ring_bytes, Duration patience, std::filesystem::path disk_folder);
 
   std::unique_ptr<WorkerLink> hire(Relay& relay, std::string name, size_t most_bytes,
                                    size_t disk_bytes) override;
@@ -44,7 +44,7 @@ class WorkerProcesses : public Workshop {
   void look_after_reserve();
 
   Zygote& zygote_;
-  size_t threads_;
+  size_t ring_bytes_;
   std::filesystem::path disk_folder_;
   Duration patience_;
   // It doubles for each worker that seems to spin, so that long work ends in a later run.

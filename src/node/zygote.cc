@@ -88,7 +88,7 @@ class Spawner {
  public:
   explicit Spawner(int socket) : socket_(socket) {
     worker::prepare_for_workers();
-    worker::SharedMemory::make_file(1);
+    worker::SharedMemory::make_file(worker::SharedMemory::bytes_for(1, 0));
     const pid_t trial = fork_for([&] {
       try {
         sandbox_.enter();

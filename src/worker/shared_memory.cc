@@ -28,12 +28,12 @@ bool LoopBell::sleep(Time deadline) {
          errno != EINTR;
 }
 
-Descriptor SharedMemory::make_file(size_t threads) {
+Descriptor SharedMemory::make_file(size_t wanted_bytes) {
   constexpr rlim_t kLeastBytes = 4096;
   static_assert(sizeof(Head) <= kLeastBytes / 2);
   rlimit limit{};  // It counts for a file in memory too.
   getrlimit(RLIMIT_FSIZE, &limit);
-  const auto bytes = static_cast<off_t>(std::clamp<rlim_t>(limit.rlim_cur, kLeastBytes, bytes_for(threads)));
+  const auto bytes = static_cast<off_t>(std::clamp<rlim_t>(limit.rlim_cur, kLeastBytes, wanted_bytes));
   Descriptor file(memfd_create("lazuli-worker", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!file.valid() || ftruncate(file.get(), bytes) != 0 ||
       fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0)

@@ -59,10 +59,13 @@ class SharedMemory {
   };
 
   // A ring passes no more than its size in each round of the loop. With many threads a round can take 10 ms,
-  // since a pause waits for all. With few, a small ring stays in the cache.
-  static constexpr size_t bytes_for(size_t threads) { return size_t{threads < 8 ? 4U : 32U} << 20; }
+  // since a pause waits for all. With few, a small ring stays in the cache. No job's limit counts the
+  // rings, so a small node has small ones too.
+  static constexpr size_t bytes_for(size_t threads, size_t node_bytes) {
+    return size_t{threads < 8 || node_bytes < size_t{2} << 30 ? 4U : 32U} << 20;
+  }
   // Its size is sealed, so no access to it can fault. These two throw Error.
-  static Descriptor make_file(size_t threads);
+  static Descriptor make_file(size_t wanted_bytes);
   explicit SharedMemory(const Descriptor& file);
   SharedMemory(const SharedMemory&) = delete;
   SharedMemory& operator=(const SharedMemory&) = delete;
