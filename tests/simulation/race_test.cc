@@ -91,7 +91,7 @@ TEST(Race, AJobThatLosesBySpreadingHasNineTenthsOfOneNodesSpeed) {
     EXPECT_THAT(cluster.stats().notes(), Contains(HasSubstr("spreading did not pay")));
   }
   const ScopedSwitch no_race(policy::kRace, false), no_retreat(policy::kRetreat, false);
-  EXPECT_GT(SlowCluster(program).finish(), alone * 5 / 4);
+  EXPECT_GT(SlowCluster(program, {.nodes = 8}).finish(), alone * 5 / 4);
 }
 
 TEST(Race, TheLoserLeavesAllButItsRootIdle) {
