@@ -92,7 +92,7 @@ def test_another_clusters_data_is_refused_with_a_flipped_bit_too(replicas, tmp_p
         other.save("foreign")
         foreign = other.settle()
         sql(other.file(0), "VACUUM INTO ?", str(backup))
-        [(note,)] = sql(other.file(0), "SELECT value FROM note")
+    [(note,)] = sql(backup, "SELECT value FROM note")
     data = bytearray(backup.read_bytes())
     data[0 if place == "header" else data.index(note) + len(note) - 1] ^= 1
     backup.write_bytes(data)
