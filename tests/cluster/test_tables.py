@@ -60,7 +60,8 @@ def test_pieces_go_from_owner_to_owner(owners):
 
 
 @pytest.mark.parametrize("name", ["protocol", "hot", "heavy", "tail"])
-def test_gives_the_answer_of_eval(owners, name):
+def test_gives_the_answer_of_eval(cluster, owners, name):
+    run(cluster, name, "medium")
     assert run(owners, name, "medium")["table_rounds"] > 0
 
 

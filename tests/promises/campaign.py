@@ -48,6 +48,7 @@ def run(options, history):
 
     with ThreadPoolExecutor(len(recorders) + 1) as pool:
         loads = [pool.submit(recorder.work, options.clients, options.seed, Curator(recorder, options.seed).work,
+                             Curator(recorder, f"{options.seed}-chains").keep_chaining,
                              Sweeper(recorder, f"{options.seed}-sweeps").work)
                  for recorder in recorders]
         trespasser = Trespasser(lab.operator, recorders[0])

@@ -115,8 +115,13 @@ class Curator:
             self.recorder.status(job)
         self.recorder.known.append(job)
 
+    def keep_chaining(self):
+        while not self.recorder.is_healed() and not self.recorder.hung:
+            self.chain_jobs()
+            time.sleep(4 * PAUSE_SECONDS)
+
     def work(self):
         while not self.recorder.is_healed() and not self.recorder.hung:
-            self.chance.choice([self.use_data, self.chain_jobs, self.resume_a_job, self.hold_a_job])()
+            self.chance.choice([self.use_data, self.resume_a_job, self.hold_a_job])()
             time.sleep(PAUSE_SECONDS)
         self.list_versions()
