@@ -111,6 +111,15 @@ plan that was written before the code, and is not in the repository. `git show H
 | [Blobs](blobs.md), [annexes](annexes.md) | A snapshot whose time follows what is new, and a part that fits no node |
 | [Sweeps](sweeps.md), [priorities](priorities.md) | Rows as jobs without records, and an order within a user's share |
 | [Pipelines](pipelines.md), [progress](progress.md) | A fed job owns a copy of its source's bytes; sparks carry weights, and nodes add up what is left |
+| [Late roots](late-roots.md) | A node that is slow to answer is passed over |
+| [Profiles](profiles.md) | Sampling the heap in major collections, and naming local functions |
+| [Waiting at scale](waiting-at-scale.md) | Who files a table's mail, and why long levels do not overlap |
+| [Gifts](gifts.md) | Moving a heap to nodes that join, and why it is not evened out among the others |
+| [Columns](columns.md) | Buying columns, and what stops eight nodes |
+| [Vector loops](vector-loops.md) | Eight rounds of a loop at once, while none of them would leave |
+| [Any solution](any-solution.md) | `parAny`: one task takes the elements in turns, and sparks only make it quicker |
+| [Type families](families.md) | A node that nothing takes apart, and one table of equations for a whole job |
+| [State in `main`, and `Par`](par.md) | `main` is one long `runST`, and `Par` is one loop over sparked tasks |
 | [Files](files.md) | One stream with commands in it, which the root splits |
 | [Kernels](kernels.md) | WebAssembly runs on its task's evaluator, in steps between safe points |
 

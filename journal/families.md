@@ -25,4 +25,7 @@ pattern's own equalities, so `T :: F a ~ T a => T a` could vouch for its own sub
 And `class F a ~ Int => C a` with `instance C a => C a` proved its own superclass. Without families that had been harmless only because the dependency of `~` happened to unify the two sides at each use.
 Now each use of an instance proves the equalities of its class again. `verdicts/families.txt` has these programs, among others with GHC's verdicts.
 
+**A third, which a tester found.** Under a given `F b ~ a`, an inner match that refined `a` did not convert a value of type `F b`: only an assumption of the match's own scope counted.
+A valid program crashed. Now any assumption that is in force does.
+
 **Data families** came second, in about 80 lines. Each instance is a type of its own that no program can name, and its head goes through the same test of overlap as an equation.

@@ -5,7 +5,7 @@
 **Problem.** On 304 nodes beside a long search, short jobs took 0.12 s in the median and 1.10 s at the slowest 1%, against a target of 1 s. Rounds without a fault were nearly as slow as the one with it.
 
 I first suspected the nodes' queues, but the slow jobs had run for at most 0.7 s. The time went before the root began: 13 ms in the median, and 0.5 to 1.7 s in 24 jobs of 1,200.
-Four of those had chosen a machine that had just fallen silent. The others had chosen one of six machines that were losing a tenth to a quarter of their time to their hosts.
+Four of those had chosen a machine that had just fallen silent. The others had chosen one of six machines that were losing 5 to 20% of their time to their hosts.
 
 | Option | Verdict |
 | --- | --- |

@@ -94,7 +94,7 @@ So the job is **eight times its limit, and machines mostly wait**. The last ones
 What stands in the way, as far as it was measured:
 
 - **Mail is missed and sent again.** Six rounds were repeated, and 1,375 shards lacked mail, where the one death explains about 230. The job sent 32 bytes a state, against 17.7 without a repeat.
-  Nodes counted 584 lost peers, where a death explains 95. So busy links are probably taken for dead ones. That was not confirmed.
+  Nodes counted 584 lost peers, where a death explains 95. I guessed that busy links were taken for dead ones. But the counter rose at each failed call to the one dead node, and [no later run](waiting-at-scale.md) has lost a live peer.
 - **A machine sends 60 to 120 MB/s,** no more than before spares were striped. Plain TCP was not measured on these 96 machines, and may be slower there than on 32.
 - The heaps peaked at 428 GB, so half as many machines would have held it.
 
@@ -105,11 +105,47 @@ At this rate 10^12 states, which is depth 45, would take about 4 TB of heap and 
 Do short jobs stay under 1 s at the slowest 1% on 300 nodes, beside a long search, while a tenth of the nodes fall silent? On one machine 300 busy nodes have a tenth of a core each, so that says nothing.
 And why do a table's nodes lose peers when nothing has failed? That has been seen only over real links. 38 machines of 8 cores are the fewest for the first, and will do for the second.
 
+| 1,200 short jobs on 304 nodes | Limit | Median | Slowest 1% | Worst |
+| --- | --- | --- | --- | --- |
+| At f2d3d6dc | 0.1 s | 0.12 | 1.10 | 1.84 |
+| At 595cf2e0, which [passes over late roots](late-roots.md) | | 0.12 | 0.31 | 0.56 |
+
+The two runs had different machines, and the second's may have been quieter, so this does not show what that rule gains alone.
+
+The table lost no peer. Later runs of `puzzle 32 undirected`, each once, on machines of 8 cores:
+
+| Build | Machines | Took | Limit | Half done | 90% | Last | Workers | Sending | Idle | Stolen | GB sent |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 73369fc8, which guesses the next level | 32 | 31.7 | 5.6 | 30.4 | 30.7 | 31.4 | 22% | 12% | 56% | 10% | 104 |
+| The same | 8 | 75.4 | 20 | | | | | | | | 83 |
+| bc44c19f, on other machines | 32 | 27.5 | 5.6 | | | | | | | | 102 |
+| The same | 8 | 65.0 | 20 | 57.5 | 57.5 | 57.5 | 34% | 15% | 43% | 7% | 76 |
+| 595cf2e0, which does not guess, on others | 32 | 34.3 | 5.6 | 32.0 | 32.4 | 33.8 | 15% | 11% | 59% | 15% | 69 |
+| The same, on others | 32 | 19.0 | 5.6 | | | | | | | | 69 |
+| The same | 8 | 46.4 | 20 | | | | | | | | 62 |
+
+One build took 19 s on one set of machines and 34 on another, so **only runs on the same set compare**. I tried to run an older build in turn with the last, but it did not start.
+The best run is 3.4 times its limit on 32 machines and 2.3 on 8. The last machines had less work than the mean, so they were waiting: for those whose hosts took their cores, and for the slowest pair, which carried a fifth of the mean under plain TCP.
+
 ## The fifth question
 
 What do silent losses of power cost a skewed tree and a table, while users run short jobs? On one machine a killed node's sockets close at once, and a restore crosses no real link.
 Two clusters of eight machines with two cores each will do.
 
+[The manual](../docs/scaling.md#power-loss) has the figures. Every one of 17 and 19 deaths sent its job back to a snapshot. That cost the tree 2.9 s a death, of which 1.6 s is the time until a silent machine is suspected: the others work on, and going back discards that.
+It cost the table 6.5 s. The limit is the missing machine's share, about 0.4 s a death.
+
 ## The sixth question
 
 Parts of a heap now move from nodes that finish last to nodes that wait. Does the brief's own job, 2 billion objects under uneven traffic, then keep 60% of the cores busy over real links? 32 machines hold it with room.
+
+No. These are single runs of `Uneven.hs 30 18 1 30`, each stopped before its end. A line of output takes about 250 core-seconds, so the limit is 1 s.
+
+| Build | Seconds a line | Useful | Moving data, with pauses | The worst node was stopped for | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| The first, without gifts | 5.0 | 20% | 7% | 11 s of 55 | One node used 7.7 cores, and the median 2 |
+| The first, with gifts | 11 | 8% | 10% | 93 s of 220 | All waited, for up to 10 s |
+| After three fixes, without | 3.3 | 29% | 7% | 17 s of 60 | Not looked at |
+| After three fixes, with | 4.8 | 20% | 9% | 30 s of 135 | Not found |
+
+On one machine gifts had gained a third. [They are now off](gifts.md) between nodes that have parts of their own.
