@@ -203,6 +203,41 @@ TEST(Tables, ASearchHasSparesAgainAfterARestore) {
   EXPECT_EQ(later_runs(stats), 1);
 }
 
+// The second victim has just been asked for a spare. A wait for one that never comes lasts for 10 s.
+TEST(Tables, NoLevelWaitsForASpareOnANodeThatHasDied) {
+  spdlog::set_level(spdlog::level::off);
+  const ScopedSwitch no_race(policy::kRace, false);
+  const ScopedSwitch no_retreat(policy::kRetreat, false);
+  const Program program = program_at("bench/tables/visited/Main.hs", {"4", "24"});
+  for (const bool is_silent : {false, true}) {
+    Cluster cluster(
+        1,
+        {.nodes = 5, .settings = {.snapshots = {.interval = 1h}, .safe_points_per_run = 20000}, .slice = 1ms},
+        program);
+    std::set<std::string> closed;
+    std::optional<net::Address> root;
+    std::optional<net::Address> partner;
+    cluster.network().set_tap([&](const net::Address& to, net::Message& message) {
+      const auto is = [&](sched::ShardMessage kind) {
+        return message.bytes.starts_with(sched::begin_message(kind).view());
+      };
+      if (is(sched::ShardMessage::kClose)) closed.insert(message.bytes);
+      if (is(sched::ShardMessage::kRecall) && !partner && to != root) partner = to;
+    });
+    cluster.submit();
+    cluster.run_until_answered(kNever, [&] { return closed.size() >= 12; });
+    root = cluster.address(cluster.root().value());
+    cluster.network().crash(cluster.address((cluster.root().value() + 2) % 5));
+    cluster.run_until_answered(kNever, [&] { return partner.has_value(); });
+    ASSERT_TRUE(partner);
+    is_silent ? cluster.network().power_off(*partner) : cluster.network().crash(*partner);
+    const Time struck_at = cluster.network().now();
+    EXPECT_TRUE(cluster.run_until_answered(struck_at + 1h));
+    EXPECT_EQ(cluster.answer().output, "(3072528,54)\n");
+    EXPECT_LT(cluster.network().now() - struck_at, 9s);
+  }
+}
+
 // A letter takes several seconds. The other nodes join between a level's targets and the guess after them.
 TEST(Tables, SlowMailIsAwaited) {
   spdlog::set_level(spdlog::level::off);

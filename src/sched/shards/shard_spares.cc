@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 #include <utility>
 
 #include "graph/names/tables.h"
@@ -88,7 +89,12 @@ void ShardSpares::stop_awaiting(const Posted& spare) {
 }
 
 void ShardSpares::on_peer_lost(const net::Peer& peer) {
+  for (const auto& [reply, recall] : std::map(unanswered_)) {
+    if (recall.partner == peer) on_recalled(reply, {});
+  }
   const std::scoped_lock lock(mutex_);
+  // A search that is repaired has a tip for each of its levels, and follows them one at a time.
+  std::ranges::replace(std::views::values(tips_), peer, self_);
   std::erase_if(on_their_way_, [&](const Posted& spare) { return std::get<net::Peer>(spare) == peer; });
   std::erase_if(chains_, [&](const auto& chain) { return std::ranges::count(chain.second, peer) > 0; });
 }
@@ -172,6 +178,7 @@ void ShardSpares::step(const ShardOwners& owners) {
     }
     ByteWriter out = begin_about(ShardMessage::kRecall, recall.exchange, recall.name);
     out.word(recall.reply);
+    if (unanswered_.emplace(recall.reply, recall).second) links_.watch(recall.partner);
     links_.send_about_shards(recall.partner, out.take(), net::Priority::kUrgent);
   }
   std::map<net::Peer, ByteWriter> messages;
@@ -200,11 +207,18 @@ void ShardSpares::deliver(uint64_t reply, Name name, std::string_view letter) {
   machine_.tables().mailbox().add_spare(reply, name.zone, letter);
 }
 
+void ShardSpares::on_recalled(uint64_t reply, std::string_view letter) {
+  const auto recall = unanswered_.extract(reply);
+  if (!recall) return;
+  links_.unwatch(recall.mapped().partner);
+  deliver(reply, recall.mapped().name, letter);
+}
+
 void ShardSpares::on_blocks(const net::Peer& from, ShardMessage kind, std::string message) {
   ByteReader in(Letters::body_of(message));
   const uint64_t exchange = in.word();
   const Name name = read_name(in);
-  if (kind == ShardMessage::kRecalled) return deliver(exchange, name, in.rest());
+  if (kind == ShardMessage::kRecalled) return on_recalled(exchange, in.rest());
   const table::Spares::Part part{in.word(), in.word(), message.size() - in.rest().size()};
   if (machine_.tables().spares().keep(exchange, name, std::move(message), part) && from != self_)
     links_.send_about_shards(from, begin_about(ShardMessage::kKept, exchange, name).take(),

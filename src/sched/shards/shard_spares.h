@@ -84,6 +84,7 @@ class ShardSpares : private heap::Roots {
   void sweep(heap::Collector& collector) override;
   void forget(uint64_t exchange);
   void deliver(uint64_t reply, Name name, std::string_view letter);
+  void on_recalled(uint64_t reply, std::string_view letter);
 
   machine::Machine& machine_;
   graph::GlobalHeap& heap_;
@@ -94,6 +95,7 @@ class ShardSpares : private heap::Roots {
   uint64_t recalled_ = 0;
   uint64_t lost_ = 0;
   std::atomic<uint64_t> pasts_posted_ = 0;
+  std::map<uint64_t, Recall> unanswered_;  // By their replies. The loop's. It watches their partners.
 
   std::mutex mutex_;
   std::map<uint64_t, Lease> leases_;
