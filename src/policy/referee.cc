@@ -16,6 +16,8 @@ constexpr double kPlainWorkPerNode = 0.6;
 // A copy begins at so much doubt, or at this part of the run's age if that is more.
 constexpr double kLeastDoubt = 0.04;
 constexpr double kDoubtPerAge = 1.0 / 16;
+// A search's first levels are small, and a copy would move its host's shards away and back.
+constexpr double kLeastDoubtOfTables = 0.5;
 // One task that has run for this part of the run's age is what the job has been waiting for.
 constexpr double kThunkPerAge = 1.0 / 3;
 // The copy ends once the run has so many times its speed, and so many seconds in hand.
@@ -46,6 +48,10 @@ constexpr double kRestPerLoss = 4;
 constexpr Duration kLeastInterval = 20ms;
 constexpr size_t kNodesPerLeastInterval = 16;
 constexpr int kIntervalParts = 3;
+
+double plain_gain(const Referee::Reading& run) {
+  return std::min(kPlainGain, 1 + kPlainGainPerNode * (static_cast<double>(run.nodes) - 2));
+}
 
 }  // namespace
 
@@ -104,15 +110,21 @@ double Referee::loss_since_last(const Reading& run) const {
 
 void Referee::judge_copy(const Reading& run) {
   const std::optional<uint64_t> any = whim();
+  // A table's rounds repeat no work, so their gain shows without a copy.
+  const bool tables_gain =
+      run.has_owned_tables && run.work - last_.work > plain_gain(run) * (run.age - last_.age);
+  if (tables_gain) doubt_ = std::min(doubt_, 0.0);
   if (copy_ == Copy::kRacing) {
-    if (run.lacks_memory || (any ? *any % 8 == 1 : !kRace.is_forced() && is_far_ahead(run))) on_copy_lost();
+    const bool has_gained = !kRace.is_forced() && (tables_gain || is_far_ahead(run));
+    if (run.lacks_memory || (any ? *any % 8 == 1 : has_gained)) on_copy_lost();
     return;
   }
   if (copy_ == Copy::kOver || run.nodes < kLeastRacingNodes || run.lacks_memory || run.has_given ||
       run.live_share > kMostShareToCopy)
     return;
+  const double least_doubt = run.has_owned_tables ? kLeastDoubtOfTables : kLeastDoubt;
   const bool is_in_doubt =
-      doubt_ > std::max(kLeastDoubt, kDoubtPerAge * run.age) && run.longest_thunk < kThunkPerAge * run.age;
+      doubt_ > std::max(least_doubt, kDoubtPerAge * run.age) && run.longest_thunk < kThunkPerAge * run.age;
   if (kRace.applies(any ? *any % 2 == 1 : is_in_doubt)) copy_ = Copy::kRacing;
 }
 
@@ -120,12 +132,11 @@ bool Referee::is_far_ahead(const Reading& run) const {
   const Milestone& copy = milestones_.back();
   const Milestone& earlier = earlier_[0];
   if (copy.age < kLeastCopyAge || copy.work <= earlier.work) return false;
-  const double plain = std::min(kPlainGain, 1 + kPlainGainPerNode * (static_cast<double>(run.nodes) - 2));
   const double lead = std::min(
       (run.work - copy.work) / (copy.work - earlier.work),
       (run.allocated_bytes - copy.allocated_bytes) / (copy.allocated_bytes - earlier.allocated_bytes + 1));
   const double alone = copy.age + lead * (copy.age - earlier.age);
-  return alone > std::max(plain * run.age, run.age + kLeastLead);
+  return alone > std::max(plain_gain(run) * run.age, run.age + kLeastLead);
 }
 
 void Referee::judge_spreading(const Reading& run) {

@@ -77,6 +77,24 @@ TEST_F(Judged, ARunWhoseTablesHaveOwnersRacesButStaysSpread) {
   EXPECT_EQ(referee_.seconds_at_home(), 0);
 }
 
+TEST_F(Judged, TheSmallFirstLevelsOfASearchStartNoCopy) {
+  run_.has_owned_tables = true;
+  for (const double work : {0.5, 0.5, 0.5, 1.0, 2.5, 2.5, 2.5, 2.5, 2.5}) {
+    pass(0.1, work, work);
+    EXPECT_FALSE(referee_.wants_copy());
+  }
+  pass(10, 2.5, 2.5);
+  EXPECT_FALSE(referee_.wants_copy());
+}
+
+TEST_F(Judged, TablesThatBeginToGainEndTheCopyThoughTheyAreBehindIt) {
+  run_.has_owned_tables = true;
+  pass(5, 0.1, 0.1);
+  ASSERT_TRUE(referee_.wants_copy());
+  pass(0.1, 2.5, 2.5);
+  EXPECT_FALSE(referee_.wants_copy());
+}
+
 TEST_F(Judged, ARootThatFillsUpSpreadsAtOnce) {
   pass(1, 0.1, 0.1);
   ASSERT_TRUE(referee_.is_home());
