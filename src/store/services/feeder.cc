@@ -99,6 +99,7 @@ void Feeder::add(const Hash& id, const std::shared_ptr<const JobRecord>& record)
   if (record->feeds().empty() || jobs_.contains(id)) return;
   const JobPointer job = jobs_[id] = std::make_shared<Job>(Job{id, record, {}, Future<bool>(executor_)});
   job->copies.resize(record->feeds_size());
+  if (!record->resumes().empty()) job->forebears = {Hash::from_bytes(record->resumes())};
   for (const Hash& source : sources_of(*record)) by_source_.emplace(source, id);
   executor_.spawn(follow(job));
 }
@@ -110,6 +111,7 @@ void Feeder::remove(const Hash& id) {
   job.ended = true;
   job.resting.set(true);
   for (const Hash& source : sources_of(*job.record)) by_source_.erase({source, id});
+  for (const Hash& forebear : job.forebears) by_source_.erase({forebear, id});
 }
 
 void Feeder::on_stored(const Record& record) {
@@ -145,8 +147,8 @@ const Feeder::Job* Feeder::job_needing(const Hash& source) const {
        each != by_source_.end() && submission_of(each->first) == source; ++each) {
     const Job& job = *jobs_.at(each->second);
     for (int i = 0; i < job.record->feeds_size(); ++i) {
-      const bool is_from_it =
-          job.record->feeds(i).job() == each->first.view() || job.record->resumes() == each->first.view();
+      const bool is_from_it = job.record->feeds(i).job() == each->first.view() ||
+                              std::ranges::count(job.forebears, each->first) > 0;
       if (is_from_it && !job.copies[i]) return &job;
     }
   }
@@ -180,6 +182,7 @@ Task<> Feeder::follow(JobPointer job) {
 }
 
 Task<> Feeder::advance(Job& job) {
+  co_await trace_forebears(job);
   bool has_work = false;
   for (int i = 0; i < job.record->feeds_size() && !job.ended; ++i) {
     const Feed& feed = job.record->feeds(i);
@@ -189,6 +192,16 @@ Task<> Feeder::advance(Job& job) {
     has_work = has_work || !job.copies[i];
   }
   if (!has_work) job.due_since.reset();
+}
+
+Task<> Feeder::trace_forebears(Job& job) {
+  while (!job.forebears.empty()) {
+    const std::optional<JobRecord> last = co_await fetch_record(quorum_, job.forebears.back());
+    if (job.ended || !last || last->resumes().empty()) co_return;
+    const Hash next = Hash::from_bytes(last->resumes());
+    if (std::ranges::count(job.forebears, next) > 0) co_return;
+    by_source_.emplace(job.forebears.emplace_back(next), job.id);
+  }
 }
 
 // By this replica's records, so that a job which waits for days costs no messages. A full replica may lack
@@ -249,14 +262,16 @@ Task<std::optional<DataVersion>> Feeder::make_copy(Job& job, const Feed& feed) {
 }
 
 Task<std::optional<Manifest>> Feeder::inherit(Job& job, const Feed& feed) {
-  if (job.record->resumes().empty()) co_return std::nullopt;
-  const Hash old = submission_of(Hash::from_bytes(job.record->resumes()));
-  const std::optional<DataVersion> copy = co_await fetch_copy(quorum_, old, feed);
-  if (!copy) co_return std::nullopt;
-  std::optional<Manifest> stored = co_await chunks_of(quorum_, *copy);
-  if (!stored) co_return std::nullopt;
-  stored->mutable_chunks()->RemoveLast();
-  co_return co_await copy_bytes(job, old, *stored, std::nullopt);
+  for (const Hash& forebear : job.forebears) {
+    const Hash old = submission_of(forebear);
+    const std::optional<DataVersion> copy = co_await fetch_copy(quorum_, old, feed);
+    if (!copy) continue;
+    std::optional<Manifest> stored = co_await chunks_of(quorum_, *copy);
+    if (!stored) continue;
+    stored->mutable_chunks()->RemoveLast();
+    if (std::optional<Manifest> made = co_await copy_bytes(job, old, *stored, std::nullopt)) co_return made;
+  }
+  co_return std::nullopt;
 }
 
 // Throws StoreError (kRejected) if the job can never have those bytes.

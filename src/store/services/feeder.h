@@ -12,7 +12,8 @@
 //
 // Every replica follows every feed, and they take turns at copying. Two that copy at once write the same
 // records. Each checks the copy for itself before it starts the job, so after a loss it is made again.
-// A job that resumes another has that one's copies for its sources.
+// A job that resumes another has that one's copies for its sources, and the copies of any that that one
+// resumes in its turn: it may have ended before it had its own.
 //
 // A submission marks the source, and then looks for an announcement of its deletion. A deletion announces
 // itself, and then looks for the mark. If it finds one, it waits until no job lacks its copy. So only a
@@ -67,6 +68,7 @@ class Feeder {
     std::shared_ptr<const JobRecord> record;
     std::vector<std::optional<DataVersion>> copies;  // For each feed.
     Future<bool> resting;
+    std::vector<Hash> forebears;    // The job that it resumes, the one that that resumes, and so on.
     std::optional<Time> due_since;  // When there was first something to do, or a peer last did some of it.
     std::string obstacle;           // What ended the last try.
     bool ended = false;
@@ -76,6 +78,7 @@ class Feeder {
   [[nodiscard]] const Job* job_needing(const Hash& source) const;
   Task<> follow(JobPointer job);
   Task<> advance(Job& job);
+  Task<> trace_forebears(Job& job);
   bool is_due(const Job& job, const Feed& feed);
   bool has_turn(Job& job);
   Task<std::optional<DataVersion>> whole_copy(Hash job, const Feed& feed);

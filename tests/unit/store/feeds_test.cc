@@ -186,6 +186,22 @@ TEST(Feeds, AJobThatResumesAnotherInheritsItsCopy) {
   EXPECT_EQ(world.finish(heir), output_after(kLarge.output()));
 }
 
+TEST(Feeds, ACopyIsInheritedThroughResumedJobsThatNeverMadeTheirOwn) {
+  FeedWorld world;
+  const Hash source = world.saved(kLarge);
+  const Hash job = world.submit_after({source}, {.run_ms = 5000});
+  world.root_of(job);
+  world.remove(source);
+  world.commit_snapshot(job);
+  Hash heir = job;
+  for (int link = 0; link < 3; ++link) {
+    world.cancel(heir);
+    heir = world.run(world.admin(), world.admin().session->resume(heir, {}, ""));
+  }
+  world.remove(job);
+  EXPECT_EQ(world.finish(heir), output_after(kLarge.output()));
+}
+
 TEST(Feeds, ACopyCountsAgainstTheQuota) {
   FeedWorld world;
   const World::User ada = world.connect(world.add_user("ada"));
