@@ -55,7 +55,9 @@ TypeDecl* Parser::data_family() {
 TypeDecl* Parser::data_instance(Entity::Kind kind) {
   const Position position = in_.position();
   in_.extensions().require(Extension::TypeFamilies, position);
+  in_type_argument_ = in_data_instance_ = true;
   const TypeExpr* head = operator_type();
+  in_type_argument_ = in_data_instance_ = false;
   if (in_.peek().is("::") || in_.peek().is("where"))
     unsupported(in_.position(), "a data instance that is a GADT");
   const Name name = arena_.intern(fmt::format("{} (instance {})", head->head().name.name, ++data_instances_));

@@ -150,7 +150,7 @@ const TypeExpr* Parser::atomic_type() {
   if (at_atomic_type() && (in_.peek().kind == Kind::Integer || in_.peek().kind == Kind::String))
     unsupported(position, "numbers and strings as types; promote a type such as `data Nat = Z | S Nat`");
   const Name variable = in_type_argument_ && in_.accept("_")
-                            ? arena_.intern("_")
+                            ? arena_.intern(in_data_instance_ ? fmt::format("_#{}", position.offset) : "_")
                             : unqualified(take_name(Kind::VarId, "a type"), position);
   return arena_.add(TypeExpr{.kind = TypeExpr::Kind::Var, .position = position, .name = {.name = variable}});
 }

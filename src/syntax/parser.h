@@ -162,6 +162,7 @@ class Parser {
   size_t depth_ = 0;
   size_t data_instances_ = 0;
   bool in_type_argument_ = false;  // Where `_` is a type.
+  bool in_data_instance_ = false;  // Where it is a parameter, and so needs a name of its own.
 };
 
 }  // namespace lazuli::syntax
