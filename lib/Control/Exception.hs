@@ -9,13 +9,14 @@ module Control.Exception
 import Lazuli.Base (Located)
 import Lazuli.IO (Outcome (..), action, stop)
 import Lazuli.Prim (lazy)
+import Lazuli.Stack (HasCallStack)
 import System.Exit (ExitCode, exitWith)
 
 evaluate :: a -> IO a
 evaluate x = action (\token input state -> case lazy x of !value -> lazy (Outcome token input state value))
 
 -- | It checks, as under GHC without -O.
-assert :: Located => Bool -> a -> a
+assert :: (Located, HasCallStack) => Bool -> a -> a
 assert holds x = if holds then x else error "Assertion failed"
 
 -- | The last method is hidden from programs.

@@ -4,12 +4,13 @@ module Data.Maybe
   ) where
 
 import Lazuli.Base (Located, build)
+import Lazuli.Stack (HasCallStack)
 
 isJust, isNothing :: Maybe a -> Bool
 isJust m = maybe False (const True) m
 isNothing m = not (isJust m)
 
-fromJust :: Located => Maybe a -> a
+fromJust :: (Located, HasCallStack) => Maybe a -> a
 {-# INLINE fromJust #-}
 fromJust m = fromMaybe (error "Maybe.fromJust: Nothing") m
 

@@ -8,6 +8,7 @@ module Lazuli.Builtin
   , build, augment, foldr, oneShot, map, zip, error, otherwise, not, (&&), (.), seq
   , showParen, showString, readDerived, readConstructor, readField, readListPrecDefault, applyAll, applyEach
   , Maybe (..), Functor (fmap), Monoid (mempty, mappend), Applicative (pure, (<*>), liftA2), Located
+  , HasCallStack, CallStack (..), pushCallStack, callSite
   , Coercible, coerce, fromString, IsList (..)
   , unpackString, equalStrings, patternFail, runMain, constructorIndex, readInteger
   ) where
@@ -27,6 +28,7 @@ import Lazuli.Read
 import Lazuli.Real
 import Lazuli.Show
 import Lazuli.ShowFloat ()
+import Lazuli.Stack
 import Lazuli.Text
 
 -- | Joins the parts of a derived method of a wide constructor. It hides them from each other.

@@ -4,13 +4,14 @@
 -- | Conversion between strings and UTF-8, and failure with a message.
 module Lazuli.Text
   ( unpackString, unpackArgument, equalStrings, decodeChunks, decodeFrom, inputChar, isSurrogate, packString
-  , packPath, failAt, error, errorWithoutStackTrace, undefined
+  , packPath, failAt, error, errorWithoutStackTrace, undefined, callSite
   ) where
 
 import Lazuli.Base
 import Lazuli.Num
 import Lazuli.Ord
 import Lazuli.Prim
+import Lazuli.Stack
 
 -- | For literals, which may hold surrogates.
 unpackString :: Bytes -> String
@@ -135,13 +136,28 @@ failAt :: Bytes -> String -> a
 {-# NOINLINE failAt #-}
 failAt place message = raise (packString (foldr (:) message (unpackString place)))
 
-error :: Located => String -> a
+-- | The message ends with the stack, if that is not empty.
+failWithStack :: HasCallStack => Bytes -> String -> a
+{-# NOINLINE failWithStack #-}
+{-# SPECIALIZE failWithStack :: Bytes -> String -> a = failAt #-}
+failWithStack place message = case prettyCallStack givenStack of
+  [] -> failAt place message
+  calls -> failAt place (foldr (:) ('\n' : calls) message)
+
+-- | What the compiler puts on a stack. It does not know where a call ends.
+callSite :: String -> String -> String -> Int -> Int -> (String, SrcLoc)
+{-# NOINLINE callSite #-}
+callSite name home file line column = (name, SrcLoc "main" home file line column end end)
+  where
+    end = error "unsupported feature: where a call ends (`srcLocEndLine` and `srcLocEndCol`)"
+
+error :: (Located, HasCallStack) => String -> a
 {-# INLINE error #-}
-error message = failAt site message
+error message = failWithStack site message
 
 errorWithoutStackTrace :: String -> a
 errorWithoutStackTrace message = error message
 
-undefined :: Located => a
+undefined :: (Located, HasCallStack) => a
 {-# NOINLINE undefined #-}
 undefined = error "Prelude.undefined"

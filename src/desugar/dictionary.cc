@@ -13,6 +13,7 @@ constexpr size_t kMaxSuffixBytes = 60;
 void append_names(const DictionaryList& closed, std::string& out) {
   for (const Dictionary* dictionary : closed) {
     if (out.size() > kMaxSuffixBytes) return;
+    if (dictionary->instance == nullptr) continue;
     if (dictionary->instance->type != nullptr) out += fmt::format("@{}", dictionary->instance->type->name);
     append_names(dictionary->parts, out);
   }
@@ -70,6 +71,12 @@ const Dictionary* Dictionaries::evaluate(const types::Evidence& evidence, const 
     return &cycle;
   }
   DictionaryList parts = evaluate(evidence.parts, substitution);
+  if (evidence.kind == types::Evidence::Kind::Call) {
+    const syntax::Module* home = evidence.call->entity->module;
+    if (parts[0]->is_closed && home != nullptr && home->file->is_library()) return parts[0];
+    return &all_.emplace_back(
+        Dictionary{.type_class = evidence.type_class, .call = &evidence, .parts = parts});
+  }
   if (evidence.kind == types::Evidence::Kind::Converted) {
     if (std::ranges::all_of(std::span(parts).subspan(1), &Dictionary::is_closed)) return parts[0];
     return &all_.emplace_back(

@@ -100,9 +100,18 @@ std::vector<core::Binding> Translator::translate_copy(const Copy& copy) {
       result.push_back({copy.variables[i], generic_value(binding, *binding.variables[i])});
     return result;
   }
-  substitute(parameters, copy.dictionaries, substitution_);
+  DictionaryList dictionaries;
+  std::vector<Var*> stacks;
+  for (size_t i = 0; i < parameters.size(); ++i) {
+    if (copy.dictionaries[i] == dictionaries_.any_stack()) {
+      stacks.push_back(dictionary_parameters({parameters[i]}, dictionaries)[0]);
+    } else {
+      dictionaries.push_back(copy.dictionaries[i]);
+    }
+  }
+  substitute(parameters, dictionaries, substitution_);
   Var* whole = copy.variables.back();
-  result.push_back({whole, right_side(binding)});
+  result.push_back({whole, program_.lam(std::move(stacks), right_side(binding))});
   if (binding.pattern != nullptr)
     Matcher(*this).destructure(*binding.pattern, whole, binding.variables, copy.variables, result);
   return result;

@@ -46,7 +46,13 @@ Expr* Translator::use(const Entity& variable, const DictionaryList& dictionaries
 Expr* Translator::use_binding(const Entity& variable, const DictionaryList& dictionaries) {
   syntax::Binding& binding = *variable.binding;
   const size_t index = std::ranges::find(binding.variables, &variable) - binding.variables.begin();
-  if (can_specialise(binding, dictionaries)) return program_.ref(request_copy(binding, dictionaries)[index]);
+  DictionaryList known = dictionaries;
+  DictionaryList stacks;
+  for (const Dictionary*& one : known) {
+    if (!one->is_closed && checker_.is_stack(*one->type_class) && binding.pattern == nullptr)
+      stacks.push_back(std::exchange(one, dictionaries_.any_stack()));
+  }
+  if (can_specialise(binding, known)) return pass(program_.ref(request_copy(binding, known)[index]), stacks);
   return pass(program_.ref(request_copy(binding, {})[index]), dictionaries);
 }
 
@@ -69,6 +75,7 @@ bool Translator::can_specialise(syntax::Binding& binding, const DictionaryList& 
 Expr* Translator::use_method(const Entity& method, const DictionaryList& dictionaries) {
   const Dictionary& of_class = *dictionaries[0];
   const std::span<const Dictionary* const> own = std::span(dictionaries).subspan(1);
+  if (checker_.is_stack(*method.parent)) return materialise(of_class);
   if (of_class.instance == nullptr) {
     const size_t field = checker_.superclasses(*method.parent).size() + method.index;
     return pass(
@@ -108,7 +115,7 @@ std::vector<Var*> Translator::dictionary_parameters(const types::EvidenceList& p
   std::vector<Var*> variables;
   for (const types::Evidence* parameter : parameters) {
     Var* var = variables.emplace_back(program_.new_var(fmt::format("d{}", parameter->type_class->name)));
-    var->is_dictionary = true;
+    var->is_dictionary = !checker_.is_stack(*parameter->type_class);
     out.push_back(dictionaries_.of_parameter(*parameter->type_class, var));
   }
   return variables;
@@ -158,7 +165,13 @@ Expr* Translator::materialise(const Dictionary& dictionary) {
   if (dictionary.is_cycle) return materialise_cycle(dictionary);
   if (dictionary.is_converted)
     return on_the_word_of(std::span(dictionary.parts).subspan(1), materialise(*dictionary.parts[0]));
+  if (dictionary.call != nullptr) {
+    return program_.app(use(*modules_.builtin_value("pushCallStack"), {}),
+                        {program_.ref(call_site(*dictionary.call)), materialise(*dictionary.parts[0])});
+  }
   if (dictionary.instance != nullptr) {
+    if (checker_.is_stack(*dictionary.type_class))
+      return program_.con(representation_.builtin("EmptyCallStack"), {});
     Expr* function = program_.ref(instance_function(*dictionary.instance));
     return checker_.is_coercible(*dictionary.type_class) ? on_the_word_of(dictionary.parts, function)
                                                          : pass(function, dictionary.parts);
@@ -174,6 +187,26 @@ Expr* Translator::materialise_cycle(const Dictionary& cycle) {
   Expr* value = materialise(*cycle.parts[0]);
   cycles_.erase(&cycle);
   return program_.let_rec({{var, value}}, program_.ref(var));
+}
+
+Var* Translator::call_site(const types::Evidence& evidence) {
+  if (const auto found = call_sites_.find(&evidence); found != call_sites_.end()) return found->second;
+  const syntax::Expr& call = *evidence.call;
+  const syntax::SourceFile& file = *call.position.file;
+  Var* var = call_sites_[&evidence] =
+      new_global(qualified_name(*current_global_) + ".site", *evidence.caller);
+  const auto text = [&](std::string_view bytes) {
+    return call_with_bytes("unpackString", std::string(bytes));
+  };
+  const auto number = [&](size_t value) {
+    return representation_.box(core::Rep::Word, program_.word(static_cast<int64_t>(value)));
+  };
+  Expr* site =
+      program_.app(use(*modules_.builtin_value("callSite"), {}),
+                   {text(call.name.name.text()), text(evidence.caller->name.text()), text(file.base_name()),
+                    number(file.line_of(call.position.offset)), number(column_of(call.position))});
+  program_.globals.push_back({var, site});
+  return var;
 }
 
 Var* Translator::instance_function(const types::Instance& instance) {

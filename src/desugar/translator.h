@@ -97,6 +97,7 @@ class Translator {
   core::Expr* converted(const syntax::Expr& expr, core::Expr* value);
   core::Expr* materialise(const Dictionary& dictionary);
   core::Expr* materialise_cycle(const Dictionary& cycle);
+  core::Var* call_site(const types::Evidence& evidence);
   core::Var* instance_function(const types::Instance& instance);
   DictionaryList dictionaries_for(const syntax::Expr& use);
 
@@ -126,6 +127,7 @@ class Translator {
 
   std::deque<Copy> global_queue_;
   absl::flat_hash_map<const types::Instance*, core::Var*> instance_functions_;
+  absl::flat_hash_map<const types::Evidence*, core::Var*> call_sites_;
   absl::flat_hash_map<std::pair<const syntax::Entity*, DictionaryList>, const syntax::Expr*> replacements_;
   std::deque<Origin> origins_;
   const Origin* current_origin_ = nullptr;

@@ -152,11 +152,14 @@ void SourceFile::remove_commentary(Directives directives) {
   text_ = std::move(code);
 }
 
-std::string to_text(Position position) {
-  const Line line = line_at(position);
+uint32_t column_of(Position position) {
   uint32_t column = 1;
-  for (const char byte : line.before) column = column_after(byte, column);
-  return fmt::format("{}:{}:{}", position.file->name(), line.number, column);
+  for (const char byte : line_at(position).before) column = column_after(byte, column);
+  return column;
+}
+
+std::string to_text(Position position) {
+  return fmt::format("{}:{}:{}", position.file->name(), line_at(position).number, column_of(position));
 }
 
 std::string place_of(Position position) {

@@ -65,6 +65,7 @@ inline uint32_t column_after(char byte, uint32_t column) {
   return (static_cast<uint8_t>(byte) & 0xc0) == 0x80 ? column : column + 1;
 }
 
+uint32_t column_of(Position position);
 std::string to_text(Position position);  // "file:line:column"
 
 // How a message at run time starts: "Main.hs:12: ", or nothing in the library.

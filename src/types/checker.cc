@@ -186,12 +186,16 @@ const Entity* Checker::default_of(const Entity& method) const {
 void Checker::call_defaults(const Instance& instance, std::vector<const Entity*>& methods) {
   syntax::Arena& arena = modules_.arena();
   for (const Entity* method : instance.type_class->members) {
-    if (methods[method->index] != nullptr || default_signature(*method) == nullptr) continue;
+    if (methods[method->index] != nullptr) continue;
+    const std::vector<Predicate>& context = environment_.scheme_of(*method).context;
+    const bool takes_stack = std::ranges::count(context, stack_, &Predicate::type_class) > 0;
+    if (default_signature(*method) == nullptr && !takes_stack) continue;
     const Entity* body = defaults_.at(method);
     if (body == nullptr) continue;
-    syntax::Expr* call = arena.add(syntax::Expr{.position = instance.position,
-                                                .name = {.name = method->name},
-                                                .entity = body->binding->variables[0]});
+    // GHC's name for the default shows in a stack.
+    const Name name = takes_stack ? arena.intern(fmt::format("$dm{}", method->name)) : method->name;
+    syntax::Expr* call = arena.add(syntax::Expr{
+        .position = instance.position, .name = {.name = name}, .entity = body->binding->variables[0]});
     Binding* binding =
         arena.add(Binding{.position = instance.position,
                           .name = method->name,

@@ -55,6 +55,7 @@ class Checker {
     return environment_.vouches_for_representation(type_class);
   }
   bool is_coercible(const Entity& type_class) const { return &type_class == coercible_; }
+  bool is_stack(const Entity& type_class) const { return &type_class == stack_; }
 
   // For each field, the data type of its values once newtypes are erased. Null if that depends on a
   // parameter.
@@ -80,6 +81,7 @@ class Checker {
   syntax::ModuleSet& modules_;
   const Entity* coercible_ = modules_.builtin_type("Coercible");
   const Entity* located_ = modules_.builtin_type("Located");
+  const Entity* stack_ = modules_.builtin_type("HasCallStack");
   Environment environment_;
   Instances instances_;
   Solver solver_;

@@ -1,4 +1,11 @@
 // What type checking leaves for the desugarer: which dictionary each use of an overloaded name needs.
+//
+// Note [Call stacks]
+// The dictionary of the class HasCallStack is the stack itself. The class's one instance is the empty stack,
+// so the solver finds the innermost given stack, or else that one, and never infers the constraint. As in
+// GHC, each use of a name that needs a stack puts itself on top. Uses in the library do not. Nor does a use
+// of the library's name with no stack in scope, so a program that never writes the constraint pays nothing.
+// A stack that may not be empty is an argument at run time, even to a copy that knows its other dictionaries.
 #pragma once
 
 #include <absl/container/node_hash_map.h>
@@ -20,6 +27,7 @@ struct Evidence {
     Superclass,  // Superclass `index` of parts[0].
     Again,       // `parameter`, an Instance that this is a part of. So its dictionary is cyclic.
     Converted,   // parts[0], for a type that the equalities in the other parts have changed.
+    Call,        // The stack parts[0], with `call` on top. See Note [Call stacks].
   };
   Kind kind = Kind::Parameter;
   bool is_cyclic = false;  // An Again leads back to it.
@@ -28,6 +36,8 @@ struct Evidence {
   const Instance* instance = nullptr;
   const Evidence* parameter = nullptr;  // The Parameter that this is, which is how a copy of it finds it.
   std::vector<const Evidence*> parts;
+  const syntax::Expr* call = nullptr;
+  const syntax::Module* caller = nullptr;
 };
 
 using EvidenceList = std::vector<const Evidence*>;

@@ -79,7 +79,7 @@ bool Inference::split_function(Type* type, Type*& from, Type*& to, Position posi
 
 void Inference::want(Predicate predicate, const Expr& use) {
   const Wanted wanted = solver_.want(predicate, use.position, module_);
-  out_.arguments[&use].push_back(wanted.evidence);
+  out_.arguments[&use].push_back(solver_.passed(wanted.evidence, use, module_));
   solver_.is_equality(predicate) ? solver_.solve_equality(wanted, wanted_) : wanted_.push_back(wanted);
 }
 

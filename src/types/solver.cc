@@ -61,6 +61,18 @@ const Evidence* Solver::converted(const Evidence* evidence, EvidenceList equalit
       .kind = Evidence::Kind::Converted, .type_class = evidence->type_class, .parts = std::move(equalities)});
 }
 
+const Evidence* Solver::passed(const Evidence* evidence, const syntax::Expr& use,
+                               const syntax::Module& module) {
+  if (evidence->type_class != stack_ || use.entity == nullptr || module.file->is_library()) return evidence;
+  // GHC counts neither a field nor a pattern synonym's match as a call.
+  if (use.entity->kind == Entity::Kind::Field || use.entity->builder != nullptr) return evidence;
+  return &evidence_.emplace_back(Evidence{.kind = Evidence::Kind::Call,
+                                          .type_class = stack_,
+                                          .parts = {evidence},
+                                          .call = &use,
+                                          .caller = &module});
+}
+
 Predicate Solver::equality(Type* left, Type* right) {
   return {equality_, store_.apply(store_.predicate(equality_, left).type, right)};
 }

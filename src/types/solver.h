@@ -40,6 +40,8 @@ class Solver {
   Predicate coercion(Type* from, Type* to);
   [[nodiscard]] bool is_equality(Predicate predicate) const { return predicate.type_class == equality_; }
   const Evidence* converted(const Evidence* evidence, EvidenceList equalities);
+  // What a use of a name is passed, given the evidence for a predicate of its context.
+  const Evidence* passed(const Evidence* evidence, const syntax::Expr& use, const syntax::Module& module);
   // Whether it has Unknowns, and only the bindings outside `level` can find them.
   bool waits_for_outside(const Wanted& wanted, uint32_t level);
   // What waits for a family to be reduced goes in `out`.
@@ -116,6 +118,7 @@ class Solver {
   TypeStore& store_;
   Instances& instances_;
   const Entity* located_ = environment_.modules().builtin_type("Located");
+  const Entity* stack_ = environment_.modules().builtin_type("HasCallStack");
   const Entity* coercible_ = environment_.modules().builtin_type("Coercible");
   const Entity* equality_ = environment_.modules().builtin_type("~");
   Roles roles_{environment_};

@@ -50,3 +50,34 @@ def test_a_failure_in_a_programs_own_method_says_where_it_is_written(tmp_path, i
         f"newtype M a = M Int deriving Show\ninstance Num (M a)\n{instance}\nmain = print ({use})\n")
     done = subprocess.run([LAZULI, "eval", tmp_path / "Main.hs"], input="", capture_output=True, text=True, timeout=120)
     assert "Main.hs:4" in done.stderr
+
+
+CALLERS = """import Control.Exception
+import Data.Maybe
+import GHC.Stack
+inner, outer :: HasCallStack => Int -> Int
+outer n = inner n
+main = print (outer 1)
+inner n = """
+CHAIN = "  inner, called at Main.hs:5:11 in main:Main\n  outer, called at Main.hs:6:15 in main:Main\n"
+
+
+def stack(name):
+    return f"CallStack (from HasCallStack):\n  {name}, called at Main.hs:7:11 in main:Main\n{CHAIN}"
+
+
+@pytest.mark.parametrize("body, message", [
+    ('error "no"', "Main.hs:7: no\n" + stack("error")),
+    ("undefined", "Main.hs:7: Prelude.undefined\n" + stack("undefined")),
+    ("fromJust Nothing", "Main.hs:7: Maybe.fromJust: Nothing\n" + stack("fromJust")),
+    ("assert (n < 0) n", "Main.hs:7: Assertion failed\n" + stack("assert")),
+    ('withFrozenCallStack (error "no")', f"Main.hs:7: no\nCallStack (from HasCallStack):\n{CHAIN}"),
+    ('errorWithoutStackTrace "no"', "no\n"),
+    ('plain n\nplain n = error "no"', "Main.hs:8: no\n"),
+    ("srcLocEndCol (snd (head (getCallStack callStack)))",
+     "unsupported feature: where a call ends (`srcLocEndLine` and `srcLocEndCol`)\n"),
+], ids=["error", "undefined", "fromJust", "assert", "frozen", "without", "unconstrained", "end"])
+def test_a_failure_ends_with_the_callers_that_have_the_constraint(tmp_path, body, message):
+    (tmp_path / "Main.hs").write_text(f"{CALLERS}{body}\n")
+    done = subprocess.run([LAZULI, "eval", tmp_path / "Main.hs"], input="", capture_output=True, text=True, timeout=120)
+    assert (done.returncode, done.stderr) == (1, f"lazuli: {message}")

@@ -18,11 +18,11 @@ module Data.HashMap.Lazy
 import qualified Data.Foldable as Foldable
 import Data.HashSet (HashSet, fromMap)
 import Data.Hashable
-import Lazuli.Base (Located (..))
+import Lazuli.Base (Located)
 import Lazuli.HashTrie
 import Lazuli.Prim (Box (..))
 import qualified Lazuli.IsList as Exts
-import Lazuli.Text (failAt)
+import Lazuli.Stack (HasCallStack)
 import Prelude hiding (filter, foldl, foldr, lookup, map, null)
 
 infixl 9 !
@@ -53,9 +53,9 @@ member key m = search (hash key) key m False (\_ -> True)
 lookup :: (Eq k, Hashable k) => k -> HashMap k v -> Maybe v
 lookup key m = search (hash key) key m Nothing Just
 
-(!) :: (Located, Eq k, Hashable k) => HashMap k v -> k -> v
+(!) :: (Located, HasCallStack, Eq k, Hashable k) => HashMap k v -> k -> v
 {-# INLINE (!) #-}
-m ! key = findWithDefault (failAt site "Data.HashMap.(!): key not found") key m
+m ! key = findWithDefault (error "Data.HashMap.(!): key not found") key m
 
 (!?) :: (Eq k, Hashable k) => HashMap k v -> k -> Maybe v
 {-# INLINE (!?) #-}
