@@ -31,11 +31,31 @@ getCallStack (PushCallStack call stack) = call : getCallStack stack
 getCallStack (FreezeCallStack stack) = getCallStack stack
 
 prettyCallStack :: CallStack -> String
-prettyCallStack stack = case getCallStack stack of
-  [] -> []
-  calls -> joined ["CallStack (from HasCallStack):", foldr line [] calls]
+prettyCallStack stack = withHeading (foldr callLine [] (getCallStack stack))
+
+-- | For a failure. Of a deep recursion, it has only the first and the last hundred calls.
+abridged :: CallStack -> String
+abridged stack = withHeading (go 0 calls)
   where
-    line (name, place) rest = joined ["\n  ", name, ", called at ", prettySrcLoc place, rest]
+    calls = getCallStack stack
+    left = count (-200) calls
+
+    count :: Int -> [a] -> Int
+    count n [] = n
+    count n (_ : rest) = (count $! n + 1) rest
+
+    go _ [] = []
+    go at (call : rest)
+      | at < 100 || left < 2 || at >= 100 + left = callLine call (go (at + 1) rest)
+      | at == 100 = joined ["\n  ... ", digits left " more calls", go (at + 1) rest]
+      | otherwise = go (at + 1) rest
+
+withHeading :: String -> String
+withHeading [] = []
+withHeading calls = joined ["CallStack (from HasCallStack):", calls]
+
+callLine :: (String, SrcLoc) -> String -> String
+callLine (name, place) rest = joined ["\n  ", name, ", called at ", prettySrcLoc place, rest]
 
 prettySrcLoc :: SrcLoc -> String
 prettySrcLoc (SrcLoc package home file line column _ _) =

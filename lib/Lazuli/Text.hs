@@ -140,7 +140,7 @@ failAt place message = raise (packString (foldr (:) message (unpackString place)
 failWithStack :: HasCallStack => Bytes -> String -> a
 {-# NOINLINE failWithStack #-}
 {-# SPECIALIZE failWithStack :: Bytes -> String -> a = failAt #-}
-failWithStack place message = case prettyCallStack givenStack of
+failWithStack place message = case abridged givenStack of
   [] -> failAt place message
   calls -> failAt place (foldr (:) ('\n' : calls) message)
 

@@ -88,6 +88,6 @@ main = do
   mapM_ putStrLn (parMap rdeepseq recursive [0, 1])
   let place = SrcLoc "package" "Module" "File.hs" 10 (-2) 30 4
       made = pushCallStack ("top", place) (fromCallSiteList [("bottom", place)])
-  putStrLn (prettyCallStack made)
+  mapM_ putStrLn [prettyCallStack made, prettySrcLoc place]
   print (made, popCallStack made, pushCallStack ("lost", place) (freezeCallStack made), place == place)
   print [(srcLocPackage at, srcLocModule at) | (_, at) <- getCallStack stack]
