@@ -206,17 +206,28 @@ bool lists_any(const CabalItem& item, const std::set<std::string>& names) {
                              [&](const std::string& word) { return names.contains(word); });
 }
 
+// A file from before Cabal 1.2 has only fields. Those before the first `executable` describe the library.
+std::vector<CabalItem> items_of(const SourceFile& source) {
+  std::vector<CabalItem> items = read_cabal_items(source);
+  const auto programs = std::ranges::find(items, "executable", &CabalItem::name);
+  const auto exposed = std::ranges::find(items.begin(), programs, "exposed-modules", &CabalItem::name);
+  if (exposed == programs || !std::ranges::all_of(items, &CabalItem::is_field)) return items;
+  items.erase(programs, items.end());
+  items.push_back({.position = exposed->position, .name = "library", .inside = items});
+  return items;
+}
+
 }  // namespace
 
 CabalLibrary read_cabal_file(const fs::path& file) {
   const SourceFile source = source_of(file);
-  const std::vector<CabalItem> items = read_cabal_items(source);
+  const std::vector<CabalItem> items = items_of(source);
   return Reader(file.has_parent_path() ? file.parent_path() : ".", select_fields(items, source)).read();
 }
 
 bool may_have_module(const fs::path& file, const std::set<std::string>& names) {
   const SourceFile source = source_of(file);
-  return std::ranges::any_of(read_cabal_items(source), [&](const CabalItem& item) {
+  return std::ranges::any_of(items_of(source), [&](const CabalItem& item) {
     return item.name == "library" && item.text.empty() && lists_any(item, names);
   });
 }

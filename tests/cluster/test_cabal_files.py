@@ -159,6 +159,14 @@ def test_a_package_for_hpack_is_not_taken_for_a_plain_folder(cluster, program):
     assert "hpack" in cluster.fails(1, "push", program("default-extensions: Strict\n", "p/package.yaml").parent)
 
 
+def test_a_file_from_before_sections_describes_its_library_first(cluster, program):
+    text = ("Name: p\nVersion: 1\nBuild-Depends: base\nExposed-Modules: @\nHs-Source-Dirs: right\n\n"
+            "Executable: tool\nMain-Is: Tool.hs\nHs-Source-Dirs: wrong\nGhc-Options: -XTemplateHaskell\n")
+    folder, main = write(program, text, FOLDERS)
+    cluster.ok("push", folder)
+    assert cluster.ok("run", "--time-limit=60", main) == "right"
+
+
 def test_what_an_old_format_lacks_is_refused(cluster, program):
     text = HEAD.replace("3.0", ">= 1.10") + LIBRARY + "  if false\n  elif true\n    ghc-options: -XStrict\n"
     assert "cabal-version: 2.2" in cluster.fails(1, "push", write(program, text, {"@.hs": giving("top")})[0])
