@@ -2,7 +2,7 @@
 
 -- | `IsList`, the functions on lists that only this module has, hints for GHC, which do nothing, and shifts of unboxed words.
 module GHC.Exts
-  ( sortWith, groupWith, the, build, inline, IsString (..), IsList (..), Down (..), Constraint
+  ( sortWith, groupWith, the, build, inline, lazy, oneShot, IsString (..), IsList (..), Down (..), Constraint
   , Int (I#), Word (W#), uncheckedShiftL#, uncheckedShiftRL#
   ) where
 
@@ -18,6 +18,7 @@ import Data.Ord (Down (..), comparing)
 import qualified Data.Set as Set
 import Data.String (IsString (..))
 import Lazuli.IsList
+import Lazuli.Prim (lazy)
 
 instance IsList (NonEmpty.NonEmpty a) where
   type Item (NonEmpty.NonEmpty a) = a
@@ -57,6 +58,9 @@ the (x : xs) = if all (x ==) xs then x else error "GHC.Exts.the: non-identical l
 -- | It does not fuse: a program's function need not keep the promises in "Lazuli.Base".
 build :: (forall b. (a -> b -> b) -> b -> b) -> [a]
 build g = g (:) []
+
+oneShot :: (a -> b) -> a -> b
+oneShot f = f
 
 inline :: a -> a
 inline x = x

@@ -8,6 +8,7 @@
 module Lazuli.ST (module Lazuli.ST, module Lazuli.Token, RealWorld) where
 
 import Control.DeepSeq (NFData (..), rwhnf)
+import Control.Monad.Fix (MonadFix (..))
 import Lazuli.Base (actionShot)
 import Lazuli.IO (RealWorld, onState)
 import Lazuli.Monad
@@ -75,6 +76,12 @@ instance Monad (ST s) where
 
 instance MonadFail (ST s) where
   fail message = action (\_ -> error message)
+
+instance MonadFix (ST s) where
+  mfix = leftOutFix
+
+foreign import prim "LeftOut actions inside a thunk (the instance MonadFix ST); tie the knot with `let`, or an `STRef`"
+  leftOutFix :: (a -> ST s a) -> ST s a
 
 instance Semigroup a => Semigroup (ST s a) where
   (<>) = liftA2 (<>)

@@ -35,18 +35,6 @@ bool is_standard(const Entity& type_class) {
        Printer().show(wanted.predicate));
 }
 
-// Says why the library lacks an instance that GHC has, if it is one of those.
-void refuse_if_left_out(const Wanted& wanted, const Entity* type) {
-  const Entity& type_class = *wanted.predicate.type_class;
-  if (type == nullptr || !type->module->file->is_library() || !type_class.module->file->is_library()) return;
-  const std::string instance = fmt::format("{} {}", type_class.name, type->name);
-  if (instance == "MonadFix IO" || instance == "MonadFix ST")
-    syntax::unsupported(
-        wanted.position,
-        fmt::format("actions inside a thunk (the instance {}); tie the knot with `let`, or an `STRef`",
-                    instance));
-}
-
 }  // namespace
 
 Wanted Solver::want(Predicate predicate, Position position, const syntax::Module& module) {
@@ -223,7 +211,6 @@ void Solver::reduce(Wanted wanted, const std::vector<Given>& givens, Care care, 
 // With a variable at the head of an argument, it may yet become part of a context.
 void Solver::refuse_if_hopeless(const Wanted& wanted) {
   const std::vector<Type*> arguments = spine_of(wanted.predicate.type).arguments;
-  if (!arguments.empty()) refuse_if_left_out(wanted, spine_of(arguments.back()).head->constructor);
   if (std::ranges::any_of(arguments, [](Type* type) { return spine_of(type).head->constructor == nullptr; }))
     return;
   fail(wanted.position, "there is no instance `{}`{}", Printer().show(wanted.predicate),

@@ -20,3 +20,9 @@ instance MonadFix [] where
 
 instance MonadFix ((->) r) where
   mfix f r = fix (`f` r)
+
+instance MonadFix IO where
+  mfix = leftOutFix
+
+foreign import prim "LeftOut actions inside a thunk (the instance MonadFix IO); tie the knot with `let`, or an `IORef`"
+  leftOutFix :: (a -> IO a) -> IO a
