@@ -38,9 +38,9 @@ Results differ from GHC's in these places:
 | The global generator | Starts as `mkStdGen` of `--seed`, which is 0 by default. `initStdGen` is `newStdGen` |
 | `runPar` | Fails if any task fails or waits for ever, even one that the result does not need |
 | `==` on `IVar`s of two `runPar`s | May be `True` |
-| A `CallStack` | Has no calls from inside the library, or from derived instances. A failure shows its first and last 100 |
+| A `CallStack` | Has no calls from the library, or from derived instances. A failure shows the first and last 100 |
 | `HasCallStack` on a method | Holds even in an instance whose own signature leaves it out |
-| A `SrcLoc` of a call | The package is `main`, the file has no folder, and the column skips any `(`. Reading the end fails |
+| A call's `SrcLoc` | The package is `main`, the file has no folder, and the column skips `(`. Reading the end fails |
 | `getProgName` | Always `"Main"` |
 | `isProperSubmapOf` on `IntMap` | Always right. GHC 9.0 sometimes says `False` wrongly |
 """
