@@ -22,21 +22,8 @@ constexpr Word low_mask(int width) { return (Word{1} << width) - 1; }
 }
 
 // Of each hash's distance from `base`. The rest of the last byte is zero, and so is what it writes beyond.
-[[gnu::always_inline]] inline void write_low_bits(std::span<const Word> hashes, Word base, int width,
-                                                  void* bytes) {
-  char* out = static_cast<char*>(bytes);
-  const Word mask = low_mask(width);
-  Word pending = 0;
-  unsigned filled = 0;
-#pragma GCC unroll 4
-  for (const Word hash : hashes) {
-    pending |= ((hash - base) & mask) << filled;
-    std::memcpy(out, &pending, sizeof(pending));
-    filled += width;
-    out += filled / 8;
-    pending >>= filled & ~7U;
-    filled %= 8;
-  }
-}
+void write_low_bits(std::span<const Word> hashes, Word base, int width, void* bytes);
+// Those from an index on.
+void read_low_bits(const void* bytes, int width, size_t from, std::span<Word> out);
 
 }  // namespace lazuli::table

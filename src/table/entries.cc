@@ -68,8 +68,12 @@ Entries Entries::within(Stretch stretch) const {
       from, stretch.last == ~Word{0} ? size() : from + count_below(hashes_.subspan(from), stretch.last + 1));
 }
 
+// They are in the cache, and so a search without branches is quickest.
 Entries Entries::take_up_to(Word last) {
-  const Entries taken = within({0, last});
+  size_t count = 0;
+  for (size_t left = size(); left > 0; left /= 2)
+    count += (left - left / 2) & -static_cast<size_t>(hashes_[count + (left - 1) / 2] <= last);
+  const Entries taken = slice(0, count);
   *this = slice(taken.size(), size());
   return taken;
 }

@@ -54,12 +54,12 @@ Entries read_set(Origin origin, Stretch stretch, size_t count, std::span<const W
   Word* const hashes = room.data();
   const auto* sizes = reinterpret_cast<const uint8_t*>(body.data()) + groups.low_bytes;
   const size_t width = groups.width;
+  read_low_bits(body.data(), groups.width, 0, {hashes, count});
   size_t i = 0;
   for (Word group = groups.first; group <= groups.last; group += *sizes++ == kMore ? 0 : 1) {
     const size_t end = i + *sizes;
     if (end > count) throw Error("malformed data: a piece of a set has too many hashes");
-    for (; i < end; ++i)
-      hashes[i] = group << width | (bits_at(body.data(), i * width) & low_mask(groups.width));
+    for (; i < end; ++i) hashes[i] |= group << width;
   }
   if (i != count) throw Error("malformed data: a piece of a set has too few hashes");
   return Entries::without_tails({hashes, count});

@@ -1,6 +1,7 @@
 #include "table/packed.h"
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <utility>
 #include <vector>
@@ -13,6 +14,15 @@ namespace lazuli::table {
 namespace {
 
 constexpr size_t words_for(size_t bits) { return (bits + 63) / 64 + 1; }
+
+// For each byte, a byte for each of its ones.
+constexpr auto kPlacesOfOnes = [] {
+  std::array<Word, 256> all{};
+  for (size_t byte = 0; byte < all.size(); ++byte)
+    for (int place = 7; place >= 0; --place)
+      if ((byte >> place & 1) != 0) all[byte] = all[byte] << 8 | place;
+  return all;
+}();
 
 }  // namespace
 
@@ -124,21 +134,35 @@ Packed::Slice Packed::within(Stretch stretch) const {
   return slice;
 }
 
+// In steps that stay in the cache.
 void Packed::unpack(Slice slice, Word* out) const {
-  if (slice.size == 0) return;
+  constexpr size_t kStep = 1024;
+  std::array<uint32_t, kStep + 64 + 8> bits;  // NOLINT(*-member-init): where the tallies of a step are.
   const int width = parts_.width;
   const Word first = extent_.first;
-  const Word* const lows = lows_;
-  const size_t end = slice.from + slice.size;
-  size_t i = slice.from;
-  size_t word = slice.bit / 64;
-  for (Word ones = tallies_[word] & ~Word{0} << slice.bit % 64;; ones = tallies_[++word]) {
-    for (const size_t stop = std::min<size_t>(end, i + std::popcount(ones)); i < stop; ++i) {
-      const Word bucket = word * 64 + _tzcnt_u64(ones) - i;
-      *out++ = first + (bucket << width) + _bzhi_u64(bits_at(lows, i * width), width);
-      ones = _blsr_u64(ones);
+  const Word* tallies = tallies_ + slice.bit / 64;
+  Word wanted = ~Word{0} << slice.bit % 64;
+  __m256i bit = _mm256_set1_epi32(static_cast<int>(slice.bit / 64 * 64));
+  for (size_t from = slice.from, end = from + slice.size; from < end;) {
+    size_t count = 0;
+    while (count < std::min(kStep, end - from)) {
+      const Word ones = *tallies++ & std::exchange(wanted, ~Word{0});
+#pragma GCC unroll 8
+      for (int shift = 0; shift < 64; shift += 8) {
+        const auto byte = static_cast<uint8_t>(ones >> shift);
+        const __m256i places = _mm256_cvtepu8_epi32(_mm_loadu_si64(&kPlacesOfOnes[byte]));
+        _mm256_storeu_si256(reinterpret_cast<__m256i*>(&bits[count]), _mm256_add_epi32(bit, places));
+        bit = _mm256_add_epi32(bit, _mm256_set1_epi32(8));
+        count += std::popcount(byte);
+      }
     }
-    if (i == end) return;
+    count = std::min(count, end - from);
+    read_low_bits(lows_, width, from, {out, count});
+    auto index = static_cast<uint32_t>(from);
+#pragma clang loop vectorize(enable)
+    for (size_t i = 0; i < count; ++i) out[i] += first + (Word{bits[i] - index++} << width);
+    out += count;
+    from += count;
   }
 }
 
