@@ -196,11 +196,17 @@ Task<Reply> DataService::list_to_remove(const net::Identity& identity, const Dat
       co_await quorum_.write(entry.record);
     }
   }
-  for (uint64_t version = 1;; ++version) {
-    if (landed.contains(version)) continue;
-    const std::optional<DataVersion> pending = co_await numbered(series, version);
-    if (!pending) break;
-    if (co_await uploads_.may_become(*pending)) *reply.add_data_versions() = *pending;
+  // Each number that is taken leads to the next, since those of format 1 are found only by counting.
+  std::set<uint64_t> numbers = co_await reserved_numbers(series);
+  numbers.insert(1);
+  while (!numbers.empty()) {
+    const uint64_t version = numbers.extract(numbers.begin()).value();
+    if (!landed.contains(version)) {
+      const std::optional<DataVersion> pending = co_await numbered(series, version);
+      if (!pending) continue;
+      if (co_await uploads_.may_become(*pending)) *reply.add_data_versions() = *pending;
+    }
+    numbers.insert(version + 1);
   }
   // The user is then told whose those are.
   if (reply.data_versions().empty() && !identity.is_member()) co_return co_await list(identity, name);

@@ -18,6 +18,8 @@
 // is written before it looks for numbers. So the put is refused, or the change finds it.
 #pragma once
 
+#include <set>
+
 #include "store/services/data_records.h"
 #include "store/services/uploads.h"
 
@@ -71,6 +73,8 @@ class DataService {
   Task<std::optional<DataVersion>> numbered(DataVersion series, uint64_t version);
   // By this replica's records.
   std::vector<Reservation> reservations();
+  // Those that have been reserved since format 1. They have a gap below each floor: see Note [Floors].
+  Task<std::set<uint64_t>> reserved_numbers(DataVersion series);
   // With only what its keys are made of.
   Task<DataVersion> series_of(std::string owner, std::string name);
   // These two are empty if there is none.

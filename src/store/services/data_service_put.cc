@@ -71,6 +71,17 @@ std::vector<Reservation> DataService::reservations() {
   return found;
 }
 
+Task<std::set<uint64_t>> DataService::reserved_numbers(DataVersion series) {
+  if (!co_await merger_.catch_up()) throw_uncertain();
+  const uint64_t life = ledger_.life();
+  std::set<uint64_t> numbers;
+  for (const Reservation& reserved : reservations()) {
+    if (series_id(reserved.data()) == series_id(series)) numbers.insert(reserved.data().version());
+  }
+  if (ledger_.life() != life) throw_uncertain();
+  co_return numbers;
+}
+
 // A new private name must not be one that already means another's data.
 Task<> DataService::check_claim(const DataVersion& series, bool is_shared) {
   const std::string sharer = co_await sharer_of(series.name());
@@ -124,7 +135,9 @@ Task<uint64_t> DataService::number(Reservation wanted) {
       if (co_await uploads_.may_become(*taken)) highest = taken;
       data.set_version(data.version() + 1);
     } else if (data.version() <= floor) {
-      data.set_version(floor + 1);
+      std::set<uint64_t> starts = co_await reserved_numbers(data);
+      starts.insert(floor + 1);
+      data.set_version(*starts.upper_bound(data.version()));
     } else if (highest && is_equal(*highest, data)) {
       const DataVersion equal = std::exchange(highest, std::nullopt).value();
       if (!co_await is_deletion_announced(quorum_, Hash::from_bytes(equal.folder()), {}))

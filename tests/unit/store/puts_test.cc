@@ -96,6 +96,36 @@ TEST(Puts, NorAboveALaterOneOfTheNewestBytes) {
   }
 }
 
+TEST(Puts, OneThatWasCutShortInARestoredStoreDoesNotLandAfterItsNameWasDeleted) {
+  for (size_t writes = 0;; writes += 2) {
+    DataWorld world(1, 0);
+    world.restore(world.back_up());
+    world.accept_loss();
+    const World::User user = world.connect();
+    if (!world.cut_short(user, user.session->put(new_data("t", "secret")), writes)) break;
+    world.put("t", "corrected");
+    world.remove_data("t");
+    world.sweep();
+    ASSERT_THAT(world.versions(), IsEmpty()) << writes;
+  }
+}
+
+TEST(Puts, OneThatWasCutShortBetweenTwoRestoresDoesNotLandAboveALaterOne) {
+  for (size_t writes = 0;; writes += 2) {
+    DataWorld world(1, 0);
+    world.put("t", "kept");
+    world.restore(world.back_up());
+    world.accept_loss();
+    const World::User user = world.connect();
+    if (!world.cut_short(user, user.session->put(new_data("t", "given up")), writes)) break;
+    world.restore(world.back_up());
+    world.accept_loss();
+    const DataVersion later = world.put("t", "kept");
+    world.sweep();
+    ASSERT_EQ(world.versions().back(), later.version()) << writes;
+  }
+}
+
 // The put's replica is held up at each of its steps in turn, while the others revoke.
 TEST(Puts, NoneLandsAfterItsUserWasRevoked) {
   std::set<size_t> outcomes;
