@@ -193,11 +193,18 @@ TEST(Feeds, ACopyIsInheritedThroughResumedJobsThatNeverMadeTheirOwn) {
   world.root_of(job);
   world.remove(source);
   world.commit_snapshot(job);
+  tap_requests(world, [](const net::Address&, const net::Message&, const Request& request) {
+    return std::ranges::none_of(request.write().records(), [](const Record& record) {
+      return kind_of(record.key()) == Kind::kChunk && record.value().size() >= kChunkBytes / 2;
+    });
+  });
   Hash heir = job;
   for (int link = 0; link < 3; ++link) {
     world.cancel(heir);
     heir = world.run(world.admin(), world.admin().session->resume(heir, {}, ""));
   }
+  ASSERT_EQ(world.count(Kind::kFeed), 1);
+  world.network.set_tap(nullptr);
   world.remove(job);
   EXPECT_EQ(world.finish(heir), output_after(kLarge.output()));
 }
