@@ -38,13 +38,13 @@ from contenders import Failure, call
 BENCH = Path(__file__).resolve().parent
 # The program, its arguments for about two minutes on eight nodes, and those for about 20 s on four.
 WORKLOADS = {
-    "tree": ("workloads/sat", "337 1436 1 30", "270 1150 1 24"),
+    "tree": ("workloads/sat", "337 1418 1 30", "270 1150 1 24"),
     "minimise": ("workloads/tsp", "22 1", "20 1"),
-    "table": ("tables/regroup", "even 4000000 190", "even 1000000 70"),
+    "table": ("tables/regroup", "even 4000000 150", "even 1000000 70"),
     "levels": ("tables/visited", "5 80", "5 12"),  # It keeps 135 MB for each copy, so it is shorter.
-    "memo": ("memo/ones", "100000 34 120", "100000 34 24"),
+    "memo": ("memo/ones", "100000 34 105", "100000 34 24"),
     "array": ("workloads/memo", "20000 800 900000 200 1", "20000 800 200000 40 1"),
-    "heap": ("workloads/bigheap", "67000000 12 1 30", "20000000 12 1 12"),
+    "heap": ("workloads/bigheap", "67000000 12 1 39", "20000000 12 1 12"),
     "rounds": ("blind/kemeny", "50 15 1 8", "50 15 1 2"),
 }
 SCENES = {
