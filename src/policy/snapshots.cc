@@ -88,11 +88,14 @@ Duration longest_snapshot_interval(Duration asked, const SnapshotCost& last) {
 // The least fits well into a notice.
 Duration patience_for_lull(Duration interval) { return std::max<Duration>(2s, 8 * interval); }
 
-Duration lead_before_loss(const SnapshotCost& last, uint64_t heap_bytes) {
+// A cut that is early loses only its margin. One that is late loses all since the cut before.
+Duration lead_before_loss(const SnapshotCost& last, uint64_t heap_bytes, Duration unsaved) {
   constexpr Duration kLeastMargin = 100ms;
+  constexpr int kUnsavedPerMargin = 8;
   const Duration storing = last.elapsed - std::min(last.elapsed, last.evaluators);
   const Duration pause = std::max(expected_cost(last, heap_bytes), last.evaluators / 2);
-  return (pause + storing) / 4 * 5 + kLeastMargin;
+  const Duration time = pause + storing;
+  return time + std::clamp(unsaved / kUnsavedPerMargin, time / 4, time) + kLeastMargin;
 }
 
 Duration restore_time(uint64_t heap_bytes, size_t threads) {

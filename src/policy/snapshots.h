@@ -65,8 +65,9 @@ Duration snapshot_interval(Duration age, const SnapshotCost& last, uint64_t heap
 Duration longest_snapshot_interval(Duration asked, const SnapshotCost& last);
 // For how long a cut that is due after this interval waits for a table's exchange to end.
 Duration patience_for_lull(Duration interval);
-// How long before an expected loss a cut must begin, so as to be committed by then.
-Duration lead_before_loss(const SnapshotCost& last, uint64_t heap_bytes);
+// How long before an expected loss a cut must begin, so as to be committed by then. Without it the loss would
+// throw the `unsaved` time away.
+Duration lead_before_loss(const SnapshotCost& last, uint64_t heap_bytes, Duration unsaved = {});
 // From the end of one run until the next evaluates, if it goes back to a snapshot with such a largest part.
 Duration restore_time(uint64_t heap_bytes, size_t threads);
 

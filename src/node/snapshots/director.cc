@@ -484,7 +484,8 @@ Time Director::last_chance() const {
   const Time loss = departures_.next_loss();
   if (loss == kNever || !obstacle_.empty()) return kNever;
   const policy::SnapshotCost& known = cost_.spent ? cost_ : first_cost_;
-  const Time cut = loss - policy::lead_before_loss(known, fullest_bytes_) - last_wait_for_lull_;
+  const Time cut =
+      loss - policy::lead_before_loss(known, fullest_bytes_, loss - committed_cut_at_) - last_wait_for_lull_;
   return cut - rested_since_ >= known.evaluators && cut > cut_at_ + cost_.elapsed ? cut : kNever;
 }
 

@@ -81,6 +81,13 @@ TEST(Snapshots, BeginInTimeToBeCommittedBeforeALoss) {
   EXPECT_GT(lead_before_loss(last, 2 * kGiB), lead_before_loss(last, kGiB) + 1s);
 }
 
+TEST(Snapshots, BeforeALossMayTakeTwiceAsLongAsExpectedIfMuchIsUnsaved) {
+  const SnapshotCost last{.evaluators = 1s, .elapsed = 1s, .heap_bytes = kGiB};
+  EXPECT_LT(lead_before_loss(last, kGiB, 2s), 1500ms);
+  EXPECT_GT(lead_before_loss(last, kGiB, 15s), 2s);
+  EXPECT_EQ(lead_before_loss(last, kGiB, 1h), lead_before_loss(last, kGiB, 15s));
+}
+
 TEST(Snapshots, WaitForASuccessorOnlyIfAHostWouldLoadTwoLargeParts) {
   const auto wait = [](const std::vector<uint64_t>& parts, size_t nodes) {
     return wait_for_successors(place_parts(parts, std::vector<uint64_t>(nodes, 8 * kGiB)).excess_bytes, 1);
