@@ -105,11 +105,11 @@ size_t sources_to_share(const SourcesLeft& left) {
   return kSharedSources.applies(is_behind) ? (left.waiting + 1) / 2 : 0;
 }
 
-Duration gap_between_pauses(Duration so_far, int64_t sources_left, size_t threads) {
-  constexpr Duration kLongestGap = 30ms;
-  constexpr int kTimePerGap = 8;
-  return threads > 1 && std::cmp_greater(sources_left, threads) ? std::min(kLongestGap, so_far / kTimePerGap)
-                                                                : Duration{};
+Duration gap_between_pauses(Duration since_posting, size_t waiting_tasks, size_t threads) {
+  constexpr Duration kGap = 30ms;
+  // After that, the tasks that wait are probably no shards.
+  constexpr Duration kLongestSilence = 100ms;
+  return waiting_tasks >= threads && since_posting < kLongestSilence ? kGap : Duration{};
 }
 
 std::vector<size_t> owners(size_t shards, std::span<const double> shares, std::span<const size_t> earlier) {

@@ -46,9 +46,9 @@ struct SourcesLeft {
 // How many of those that wait should go to a node that has none.
 size_t sources_to_share(const SourcesLeft& left);
 
-// Each source's end asks for a pause, which waits for every thread's kernel. While others are left to run,
-// nothing needs its result.
-Duration gap_between_pauses(Duration so_far, int64_t sources_left, size_t threads);
+// Each shard's end asks for a pause, which waits for every thread's kernel, and sends the maker a message.
+// While every thread has another shard to run, nothing needs its result.
+Duration gap_between_pauses(Duration since_posting, size_t waiting_tasks, size_t threads);
 
 // Gives each shard's place in the roster, from each place's share. `earlier` is an earlier answer, or empty.
 // Both numbers of shards are powers of two.

@@ -164,7 +164,7 @@ class Evaluation : public Work,
 
   // evaluation_loop.cc
   // When the evaluators should next be stopped.
-  [[nodiscard]] Time due() const;
+  [[nodiscard]] Time due(Time now) const;
   void on_shard_message(net::Message message, Time now);
   void on_bulk(const net::Message& message, Time now);
   bool stream(Time& now);
@@ -185,6 +185,7 @@ class Evaluation : public Work,
   size_t nodes_ = 1;
   Time now_;
   Time next_graph_step_;
+  Time attended_at_;
   Time next_timer_;  // Of stealing and of bundles.
   std::optional<Ending> ending_;
   size_t used_bytes_ = 0;

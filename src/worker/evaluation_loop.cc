@@ -108,7 +108,7 @@ void Evaluation::on_peer_lost(const net::Peer& peer, Time now) {
 
 Time Evaluation::serve(Time& now) {
   if (!ending_) courier_.send_letters(now);
-  if (!ending_ && (pauses_.is_under_way() || now >= due())) {
+  if (!ending_ && (pauses_.is_under_way() || now >= due(now))) {
     pauses_.begin(now);
     attend(now);
   }
@@ -117,7 +117,7 @@ Time Evaluation::serve(Time& now) {
   if (scheduler_.next_work(now) > now) global_heap_.on_idle();
   is_streaming_ = global_heap_.is_streaming() && stream(now);
   const Time next_push = global_heap_.has_entries() ? push_entries(now) : kNever;
-  return is_streaming_ ? now : std::min({courier_.send_letters(now), next_push, due()});
+  return is_streaming_ ? now : std::min({courier_.send_letters(now), next_push, due(now)});
 }
 
 Time Evaluation::push_entries(Time& now) {
@@ -145,11 +145,10 @@ bool Evaluation::stream(Time& now) {
   return global_heap_.is_streaming();
 }
 
-Time Evaluation::due() const {
+Time Evaluation::due(Time now) const {
   using Haste = Pauses::Haste;
-  if (const Time calm = courier_.calm_until(pauses_.ended_at());
-      calm != kAtOnce && calm > context_.clock.read(now_))
-    return calm;
+  if (const Duration calm = courier_.calm(now); calm > Duration{} && may_run_ && now < attended_at_ + calm)
+    return attended_at_ + calm;
   const uint8_t news = news_;
   if ((news & kAttention) != 0 || input_.has_arrivals() || next_graph_step_ == kAtOnce) return kAtOnce;
   if (courier_.due() == kAtOnce) return kAtOnce;
@@ -165,6 +164,7 @@ Time Evaluation::due() const {
 }
 
 void Evaluation::attend(Time& now) {
+  attended_at_ = now;
   if (const uint8_t news = news_.fetch_and(kOutput) & ~kOutput; news != 0) follow_evaluators(news, now);
   if (input_.exchange()) scheduler_.tasks().wake_readers_of_input();
   if (input_.is_gone()) end({Ending::Kind::kClusterError, std::string(store::kLostInputMessage)});

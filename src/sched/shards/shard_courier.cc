@@ -87,6 +87,7 @@ Value ShardCourier::place(Value thunks, uint64_t exchange, table::Role role) {
   if (!has_plan && !policy::spreads({thunks.header().pointer_count(), age, work, is_demanded}))
     return table::kNotYet;
   rounds_.push_back({{machine_.heap(), thunks}, exchange, make_wait(), role, age, is_demanded, rank});
+  has_requests_ = true;
   tell_loop();
   return rounds_.back().wait.get();
 }
@@ -110,6 +111,7 @@ Value ShardCourier::post(const table::Piece& whole, bool is_last) {
   machine_.tables().spares().give_way();
   if (exchange) {
     distribute(*exchange, whole);
+    posted_at_ = clock_.read({});
   } else {
     may_spread() ? mailbox.hold(whole) : mailbox.add(whole);
   }
@@ -194,6 +196,7 @@ Value ShardCourier::keep(uint64_t exchange, table::Spares::Name name, std::span<
   const std::shared_ptr<const ShardPlan> plan = find_plan(exchange);
   const auto spare = plan ? spares_.keep(*plan, exchange, name, runs) : std::nullopt;
   if (!spare) return {};
+  posted_at_ = clock_.read({});
   after_posting();
   return wait_for(
       {.spare = spare,
@@ -244,7 +247,6 @@ void ShardCourier::start(std::span<const Value> thunks, table::Role role, const 
   }
   if (are_sources) {
     tasks_.start_sources(thunks, *exchanges_.at(exchange));
-    if (role != table::Role::kGuess) last_sources_ = exchanges_.at(exchange);
   } else {
     tasks_.start(thunks, role, rank);
     letters_.flush();
@@ -292,7 +294,8 @@ void ShardCourier::on_message(const net::Peer& from, std::string bytes, Time now
     case ShardMessage::kShare:
       return on_share(from, in);
     case ShardMessage::kOffer:
-      if (const auto exchange = find(in.word()); exchange && tasks_.on_offer(exchange, in)) has_news_ = true;
+      if (const auto exchange = find(in.word()); exchange && tasks_.on_offer(exchange, in))
+        has_news_ = has_requests_ = true;
       return;
     case ShardMessage::kLetter:
       incoming_.add(from, std::move(bytes));
@@ -344,16 +347,14 @@ Time ShardCourier::send_letters(Time now) {
   return next_letters_;
 }
 
-Time ShardCourier::calm_until(Time last_pause) const {
-  const std::shared_ptr<const OpenExchange> exchange = last_sources_.lock();
-  if (!exchange) return {};
-  const Duration gap = policy::gap_between_pauses(last_pause - exchange->opened_at, exchange->unfinished,
-                                                  machine_.evaluators());
-  return gap > Duration{} ? last_pause + gap : Time{};
+Duration ShardCourier::calm(Time now) const {
+  if (has_requests_) return {};
+  return policy::gap_between_pauses(now - posted_at_.load(), scheduler_.tasks().waiting(),
+                                    machine_.evaluators());
 }
 
 void ShardCourier::step(Time now) {
-  has_news_ = false;
+  has_news_ = has_requests_ = false;
   next_step_ = kNever;
   for (const uint64_t exchange : std::exchange(closed_, {})) end(exchange, now);
   if (!rounds_.empty() && !lull_.is_reached()) {

@@ -69,8 +69,8 @@ class ShardCourier : private table::Courier {
   // When step() should next be called, with the evaluators stopped.
   [[nodiscard]] Time due() const { return has_news_ || spares_.has_news() ? Time{} : next_step_; }
   void step(Time now);
-  // Until when the next pause can wait, or else Time{}.
-  [[nodiscard]] Time calm_until(Time last_pause) const;
+  // For how long after the last pause the next can wait.
+  [[nodiscard]] Duration calm(Time now) const;
 
   // See Note [Lulls].
   Lull& lull() { return lull_; }
@@ -178,6 +178,8 @@ class ShardCourier : private table::Courier {
   IncomingLetters incoming_{links_};
   ShardSpares spares_{machine_, heap_, links_, letters_, self_};
   std::atomic<bool> has_news_ = false;
+  std::atomic<bool> has_requests_ = false;    // Other nodes may be idle until step() has seen to them.
+  std::atomic<Time> posted_at_{};             // Of mail or a spare.
   std::atomic<bool> waits_for_room_ = false;  // Some source may.
 
   std::mutex mutex_;  // For all up to the loop's, which needs it only while evaluators run.
@@ -194,8 +196,7 @@ class ShardCourier : private table::Courier {
   // The loop's.
   ShardOwners owners_{self_, links_, machine_.evaluators(), machine_.heap().limit_bytes()};
   KnownPlans known_plans_;
-  std::weak_ptr<const OpenExchange> last_sources_;  // Unless they were a guess.
-  std::vector<net::Peer> last_targets_;             // Their owners.
+  std::vector<net::Peer> last_targets_;  // Their owners.
   bool wants_roster_ = false;
   Lull lull_;
   ShardTasks tasks_{machine_, scheduler_.tasks(), heap_, links_, self_};

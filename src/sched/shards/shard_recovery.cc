@@ -100,6 +100,7 @@ Value ShardCourier::reroute(Value thunk, const table::Claim& claim, Asker asker)
   const Rank rank = rank_of_caller();
   const std::scoped_lock lock(mutex_);
   strays_.push_back({{machine_.heap(), thunk}, make_wait(), claim, asker, rank});
+  has_requests_ = true;
   tell_loop();
   return strays_.back().wait.get();
 }

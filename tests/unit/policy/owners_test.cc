@@ -30,11 +30,12 @@ TEST(Owners, OnlyANodeThatIsFarBehindSharesItsSources) {
   EXPECT_EQ(sources_to_share({.begun = 30, .waiting = 8, .so_far = 20s}), 0);
 }
 
-TEST(Owners, PausesWaitOnlyWhileEveryThreadHasASourceToRun) {
-  EXPECT_GT(gap_between_pauses(1s, 9, 8), 10ms);
-  EXPECT_LT(gap_between_pauses(1ms, 9, 8), 1ms);
+TEST(Owners, PausesWaitOnlyWhileEveryThreadHasAnotherShardToRun) {
+  EXPECT_GT(gap_between_pauses(1ms, 8, 8), 10ms);
+  EXPECT_GT(gap_between_pauses(1ms, 1, 1), 10ms);
+  EXPECT_EQ(gap_between_pauses(1ms, 7, 8), 0ms);
+  EXPECT_EQ(gap_between_pauses(1ms, 0, 1), 0ms);
   EXPECT_EQ(gap_between_pauses(1s, 8, 8), 0ms);
-  EXPECT_EQ(gap_between_pauses(1s, 9, 1), 0ms);
 }
 
 constexpr double kGigabyte = 1e9;
