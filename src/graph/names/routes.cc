@@ -239,6 +239,10 @@ void Routes::begin_collection(const heap::Collector& collector) {
   if (!collector.is_major()) return;
   unreached_ = recipes_.ids();
   for (const Id id : unreached_) recipes_[id].is_indirect = !collector.survives(recipes_[id].anchor);
+  // A recipe leads to older ones. In this order one pass follows a chain, such as the rounds of a search.
+  std::ranges::sort(
+      std::ranges::stable_partition(unreached_, [&](Id id) { return !recipes_[id].is_indirect; }),
+      std::greater(), [&](Id id) { return order_of(recipes_[id].anchor); });
   has_rising_recipe_ = false;
   pinned_bytes_ = 0;
 }
