@@ -180,8 +180,11 @@ pack (About size) xs = let !start = blank size in foldr step finish xs 0 size st
     step x next = oneShot $ \ !at -> oneShot $ \ !room -> oneShot $ \ !store ->
       let write !most !target = let !written = put target at x in next (at + 1) most written
        in if at < room then write room store else write (2 * at + 4) $! resized (2 * at + 4) 0 at store
+    -- Spare pointers lead to a thunk, so that the vector would go to other nodes as slowly as a lazy one.
     finish !count = oneShot $ \ !room -> oneShot $ \ !store ->
-      if room > 2 * count + 8 then vectorOf 0 count $! resized count 0 count store else vectorOf 0 count store
+      if room > (if isPacked store then 2 * count + 8 else count)
+        then vectorOf 0 count $! resized count 0 count store
+        else vectorOf 0 count store
 
 -- Stores
 
