@@ -133,8 +133,11 @@ void GlobalHeap::Parts::read_item(ByteReader& in, PeerId from) {
     case Item::Demand:
       return demands.on_demand(from, in.varint());
     case Item::Cancel:
-      if (const std::optional<Value> spark = demands.on_cancel(from, in.varint()))
-        collection.note_cancelled(*spark);
+      if (const std::optional<Value> spark = demands.on_cancel(from, in.varint())) {
+        // One that has followed its data back to its lender is no waste.
+        const Placeholder* loan = tables.placeholders.of(*spark);
+        if (loan == nullptr || loan->source != from) collection.note_cancelled(*spark);
+      }
       return;
     case Item::Reply:
       return fetcher.on_reply(in, from);
