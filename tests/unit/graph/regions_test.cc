@@ -375,6 +375,21 @@ TEST_P(Outboxes, TheColumnsOfABatchOfSparksComeTogetherAndThoseOfEarlierRoundsDo
   }
 }
 
+TEST_P(Outboxes, AColumnTakesFewWaitsWhenTheListOfRowsIsARegionToo) {
+  heap::Handle rows = heaps_[0].keep(Value::nullary(0));
+  for (const heap::Handle& row : results_)
+    rows.set(heaps_[0].pair(heaps_[0].make(kRecord, {row.get(), heaps_[0].list(kLength)}), rows.get()));
+  const auto shared = heaps_.share(0, 1, rows.get());
+  Heaps::Node& reader = heaps_[1];
+  heap::Handle rest = reader.keep(shared.value.get());
+  for (size_t row = 0; row < kRows; ++row, rest.set(reader.force(rest.get()).pointer(1))) {
+    Value place = rest.get();
+    for (int depth = 0; depth < 4; ++depth) place = reader.force(place).pointer(0);
+    EXPECT_EQ(read_list(reader, place), kLength);
+  }
+  EXPECT_LT(counters(reader).fetch_round_trips, kRows / 5);
+}
+
 TEST_P(Outboxes, AReaderOfOneRowGetsThatAndNoOther) {
   const size_t before = bytes_sent();
   for (size_t column = 0; column < columns_; ++column) read(7, column);

@@ -68,6 +68,7 @@ struct Family {
   int64_t credit_bytes = 0;
   uint64_t waits = 0;
   Place last;
+  uint64_t last_list = 0;                  // The members that this region names are expected.
   std::atomic<uint64_t> changes = 0;       // It rises whenever there is more to buy whole.
   std::pair<uint64_t, uint64_t> sated_at;  // That and the last place, when there was nothing left.
   size_t prune_at = 0;
@@ -90,6 +91,7 @@ struct Supply {
   Family* family = nullptr;
   uint64_t serial = 0;      // Orders the members of a family.
   uint64_t cohort = 0;      // The same for those that were heard of between two waits.
+  uint64_t named_by = 0;    // The serial of the first region whose manifest had it as a base.
   PeerId source = kNoPeer;  // Its home, or a relay. See Note [Relaying regions].
   uint32_t waits = 0;
   uint8_t redirects = 0;

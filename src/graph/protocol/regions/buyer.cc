@@ -56,6 +56,17 @@ void visit_siblings(Family& family, const Visit& visit) {
   }
 }
 
+// A list of rows may be a region too. Its manifest names them all, but each root is met only as the list
+// is read, which is too late to buy it.
+void expect_rows_beside(const Region& region) {
+  Family& family = *region.supply.family;
+  const uint64_t list = region.supply.named_by;
+  if (list == 0 || std::exchange(family.last_list, list) == list) return;
+  for (Region* member : family.members) {
+    if (member->supply.named_by == list) member->note_root_reference();
+  }
+}
+
 }  // namespace
 
 void Buyer::want(Value remote, uint64_t task) {
@@ -80,6 +91,7 @@ void Buyer::want(Value remote, uint64_t task) {
   earn(family, region.home(), earns(region, reference.piece) ? 1 : 0, {});
   ++region.supply.waits;
   const bool is_row = region.is_rooted && family.is_read_in_columns();
+  if (is_row && family.is_crossed) expect_rows_beside(region);
   if (is_row) order_column(region, family.last.column);
   ask_for(region, reference.piece, reference.span);
   // Every reader of a column may wait for the same large row.
@@ -507,6 +519,7 @@ void Buyer::on_manifest(ByteReader& in, PeerId from, Address address) {
   const Region* holder = regions_.holder_of(*region);
   for (const auto& [label, is_rest] : bases) {
     Region& base = regions_.hear_of(label);
+    if (base.supply.named_by == 0) base.supply.named_by = region->supply.serial;
     if (is_rest && !base.is_rest.exchange(true)) base.note_root_reference();
     // A newer region of its own home takes over, which lets the older go. Any other may keep it only through
     // this node.
