@@ -87,18 +87,22 @@ rawLine source = action $ \token input state ->
    in atNextByte source token input (\number bytes at -> search [] number bytes at at)
 
 rawFile :: FilePath -> IO ByteString
-rawFile path = fileChunks path >>= \first -> pure $! wholeFile first
+rawFile path = fileChunks path >>= \first -> pure $! whole (wholeFile first)
+
+foreign import prim "NoteFile" noteFile :: Bytes -> a -> Bytes
 
 -- | Each chunk is copied to its place as it comes, so the file is in memory once. It may have changed its size.
-wholeFile :: Int -> ByteString
+wholeFile :: Int -> Bytes
 {-# NOINLINE wholeFile #-}
 wholeFile first = let !empty = newBytes expected in fill 0 first empty
   where
     expected = index64 (fileChunk (first + 0xffffffff)) 0
     fill !at !number !bytes = case whole (fileChunk number) of
       piece@(Slice _ _ n)
-        | n == 0 -> Slice bytes 0 at
-        | at + n > expected -> let !start = Slice bytes 0 at in joined (start : piece : chunksFrom fileChunk (number + 1))
+        | n == 0 && at == expected -> noteFile bytes (wholeFile first)
+        | n == 0 || at + n > expected ->
+            let !start = Slice bytes 0 at
+             in case joined (start : if n == 0 then [] else piece : chunksFrom fileChunk (number + 1)) of Slice resized _ _ -> resized
         | otherwise -> let !written = copyTo at piece bytes in fill (at + n) (number + 1) written
 
 rawPieces :: FilePath -> IO [ByteString]

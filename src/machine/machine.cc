@@ -9,6 +9,7 @@
 #include "machine/attempt.h"
 #include "machine/registers.h"
 #include "machine/spill/bales.h"
+#include "machine/stored_data.h"
 
 namespace lazuli::machine {
 namespace {
@@ -35,6 +36,7 @@ Machine::Machine(Options options, Host& host)
   }
   heap_.add_roots(this);
   bales_ = std::make_unique<Bales>(*this, options_.disk);
+  stored_data_ = std::make_unique<StoredData>(heap_, options_.first_stored_file);
   tables_.set_peek(std::bind_front(&Bales::peek, bales_.get()));
   heap_.set_interrupter([](size_t evaluator) { registers(evaluator).heap_limit = 0; });
 }

@@ -52,6 +52,7 @@ class Disk;
 namespace lazuli::machine {
 
 class Bales;
+class StoredData;
 
 // Called from inside Machine::run, by one evaluator at a time. It may allocate, but not collect or run.
 class Host {
@@ -75,6 +76,7 @@ struct Options {
   Board::Options board;
   Disk* disk = nullptr;      // Null for none.
   std::vector<Hash> blocks;  // The job's, among which are its kernels. They are mapped before any task runs.
+  uint64_t first_stored_file = UINT64_MAX;  // As in InputPiece. The later ones are stored data too.
 };
 
 class Machine : private heap::Roots {
@@ -86,6 +88,7 @@ class Machine : private heap::Roots {
   Board& board() { return board_; }
   Cells& cells() { return cells_; }
   Bales& bales() { return *bales_; }
+  StoredData& stored_data() { return *stored_data_; }
   table::Service& tables() { return tables_; }
   memo::Service& memo() { return memo_; }
   [[nodiscard]] size_t evaluators() const { return evaluators_.size(); }
@@ -287,6 +290,7 @@ class Machine : private heap::Roots {
   heap::Region constants_;
   mutable Cells cells_;
   std::unique_ptr<Bales> bales_;
+  std::unique_ptr<StoredData> stored_data_;
   uint64_t credited_bytes_ = 0;
   heap::Statistics before_major_;  // As the last major collection began.
   uint64_t weight_ = 0;            // What was added before it, until its growth has been credited.

@@ -36,23 +36,32 @@ DataCache::DataCache(store::NodeLink& store, fs::path folder) : store_(store), f
   }
 }
 
-void DataCache::read(const Hash& job, const store::DataVersion& data, uint64_t index, const Done& done) {
+void DataCache::read(const Hash& job, const store::DataVersion& data, uint64_t index, const Done& done,
+                     const Source& source) {
   const uint64_t offset = std::min(index * store::kChunkBytes, data.size_bytes());
   const Done checked = [done, size = std::min(data.size_bytes() - offset, store::kChunkBytes)](
                            std::optional<std::string> bytes) {
     done(bytes && bytes->size() == size ? std::move(bytes) : std::nullopt);
   };
-  get(job, data, data.hash(), [this, job, data, index, checked](const std::optional<std::string>& bytes) {
-    store::Manifest manifest;
-    if (!bytes || !manifest.ParseFromString(*bytes)) return checked(std::nullopt);
-    if (index >= static_cast<uint64_t>(manifest.chunks_size())) return checked(manifest.tail());
-    get(job, data, manifest.chunks(static_cast<int>(index)), checked);
-  });
+  get(job, data, data.hash(),
+      [this, job, data, index, checked, source](const std::optional<std::string>& bytes) {
+        store::Manifest manifest;
+        if (!bytes || !manifest.ParseFromString(*bytes)) return checked(std::nullopt);
+        if (index >= static_cast<uint64_t>(manifest.chunks_size())) return checked(manifest.tail());
+        get(job, data, manifest.chunks(static_cast<int>(index)), checked, source);
+      },
+      {});
 }
 
-void DataCache::get(const Hash& job, const store::DataVersion& data, const std::string& hash, Done done) {
-  const Name name{Hash::from_bytes(data.folder()), Hash::from_bytes(hash)};
+void DataCache::get(const Hash& job, const store::DataVersion& data, const std::string& hash, Done done,
+                    const Source& source) {
+  const Name name = name_of(data, hash);
   if (std::optional<std::string> bytes = load(name)) return done(std::move(bytes));
+  if (source) {
+    return source(hash, [this, job, data, hash, done = std::move(done)](std::optional<std::string> bytes) {
+      bytes ? done(std::move(bytes)) : get(job, data, hash, done, {});
+    });
+  }
   awaited_[name].emplace_back([done = std::move(done), wait = store_.share_wait(job)](
                                   std::optional<std::string> bytes) { done(std::move(bytes)); });
   if (awaited_[name].size() > 1) return;
@@ -61,6 +70,21 @@ void DataCache::get(const Hash& job, const store::DataVersion& data, const std::
     const auto waiting = awaited_.extract(name);
     for (const Done& each : waiting.mapped()) each(bytes);
   });
+}
+
+DataCache::Name DataCache::name_of(const store::DataVersion& data, const std::string& hash) {
+  return {Hash::from_bytes(data.folder()), Hash::from_bytes(hash)};
+}
+
+std::optional<std::string> DataCache::find(const store::DataVersion& data, const std::string& hash) {
+  return load(name_of(data, hash));
+}
+
+bool DataCache::accept(const store::DataVersion& data, const std::string& hash, const std::string& bytes) {
+  const Name name = name_of(data, hash);
+  if (Hash::of(bytes) != name.second) return false;
+  save(name, bytes);
+  return true;
 }
 
 std::optional<std::string> DataCache::load(const Name& name) {
@@ -84,7 +108,7 @@ std::optional<std::string> DataCache::load(const Name& name) {
 }
 
 void DataCache::save(const Name& name, const std::string& bytes) {
-  if (folder_.empty()) return;
+  if (folder_.empty() || by_name_.contains(name)) return;
   try {
     if (fs::create_directories(folder_)) fs::permissions(folder_, fs::perms::owner_all);
     const auto fits = [&] {

@@ -26,12 +26,18 @@ class DataCache {
 
   // Gets nothing if the store does not have it.
   using Done = std::function<void(std::optional<std::string>)>;
+  // Where a chunk is looked for before the store. It gives only checked chunks, and may give nothing.
+  using Source = std::function<void(const std::string& hash, Done done)>;
 
   // An empty path caches nothing.
   DataCache(store::NodeLink& store, std::filesystem::path folder);
 
   // As NodeLink::read_input, but it may call `done` at once.
-  void read(const Hash& job, const store::DataVersion& data, uint64_t index, const Done& done);
+  void read(const Hash& job, const store::DataVersion& data, uint64_t index, const Done& done,
+            const Source& source = {});
+  // For chunks from and to other nodes. The second keeps the bytes, and returns true, if they match the hash.
+  std::optional<std::string> find(const store::DataVersion& data, const std::string& hash);
+  bool accept(const store::DataVersion& data, const std::string& hash, const std::string& bytes);
 
  private:
   using Name = std::pair<Hash, Hash>;  // The data's folder, and the chunk's hash.
@@ -41,7 +47,9 @@ class DataCache {
     std::optional<size_t> fingerprint;
   };
 
-  void get(const Hash& job, const store::DataVersion& data, const std::string& hash, Done done);
+  void get(const Hash& job, const store::DataVersion& data, const std::string& hash, Done done,
+           const Source& source);
+  static Name name_of(const store::DataVersion& data, const std::string& hash);
   std::optional<std::string> load(const Name& name);
   void save(const Name& name, const std::string& bytes);
   void add(const File& file);

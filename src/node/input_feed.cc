@@ -19,7 +19,13 @@ void InputFeed::fetch(uint64_t index) {
   const uint64_t data = index >> 32;
   if (data == 0) return context_.store.read_input(job, index, deliver);
   if (data > static_cast<uint64_t>(spec_.data_size())) return deliver(std::nullopt);
-  context_.data.read(job, spec_.data(static_cast<int>(data - 1)), static_cast<uint32_t>(index), deliver);
+  const auto source = [weak = std::weak_ptr(orders_), relay = relay_, data](const std::string& hash,
+                                                                            DataCache::Done done) {
+    if (weak.expired()) return;
+    relay != nullptr ? relay->ask(data - 1, hash, std::move(done)) : done(std::nullopt);
+  };
+  context_.data.read(job, spec_.data(static_cast<int>(data - 1)), static_cast<uint32_t>(index), deliver,
+                     source);
 }
 
 std::vector<wire::Order> InputFeed::take_orders() {

@@ -92,6 +92,10 @@ void Job::on_control(const net::Peer& from, wire::Control control, Time now) {
     case wire::Control::kCopyTakenBytes:
       if (copy_) copy_->on_taken(control.copy_taken_bytes(), now);
       return;
+    case wire::Control::kWantsChunk:
+      return data_relay_.on_want(from, control.wants_chunk());
+    case wire::Control::kChunk:
+      return data_relay_.on_chunk(control.chunk());
     case wire::Control::kGone:
       tree_.on_gone(from);
       return forget(from, /*has_left=*/true, now);
@@ -126,6 +130,7 @@ void Job::forget(const net::Peer& peer, bool has_left, Time now) {
   gathering_.tell_if_child(peer, has_left);
   tree_.on_peer_lost(peer, now);
   gathering_.on_peer_lost(peer);
+  data_relay_.on_peer_lost(peer);
   tell_loss(peer, now);
 }
 
@@ -139,7 +144,7 @@ Time Job::serve(Time& now) {
   if (is_over_) return kNever;
   if (phase_ == Phase::kLoading) load(now);
   Time next = serve_worker(now);
-  next = std::min(next, serve_copy(now));
+  next = std::min({next, serve_copy(now), data_relay_.step(now)});
   if (now >= leaves_at_ && !is_over_ && tree_.state() == JobTree::State::kRunning) leave(now);
   if (is_over_) return kNever;
   if (tree_.state() == JobTree::State::kRunning) next = std::min(next, leaves_at_);
@@ -503,6 +508,8 @@ const wire::Tally& Job::own_tally() {
   store::Stats& stats = *tally_.mutable_stats();
   stats.set_code_bytes_sent(code.bytes_sent);
   stats.set_max_block_sends(code.max_block_sends);
+  if (data_relay_.bytes_sent() > 0)
+    own_counters_["data_bytes_sent"] = static_cast<double>(data_relay_.bytes_sent());
   for (const auto& [name, value] : own_counters_) (*stats.mutable_more())[name] = value;
   return tally_;
 }

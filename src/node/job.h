@@ -168,7 +168,8 @@ class Job {
   Time stopped_by_ = kNever;
   Time next_room_;
   EarlyMessages early_;
-  InputFeed input_{context_, spec_};
+  DataRelay data_relay_{context_, run_, spec_, tree_};
+  InputFeed input_{context_, spec_, &data_relay_};
   std::optional<Copy> copy_;  // It stays once it has ended, so that it is not begun again.
   std::shared_ptr<void> wait_for_code_;
   std::optional<net::Peer> first_parent_;

@@ -67,6 +67,7 @@ enum : uint8_t {
   kRecipe,     // Like kCopy, for the recipe of a tree
 
   kLazy,       // Before a reference to something that is not evaluated
+  kStored,     // The number of a thunk's code, and its variable. See Note [Stored data]
   kPart = 22,  // varint: the rough size of a part of a result. Before a reference, and before kLazy
 
   kBranch = 23,  // A path, and then a reference to the tree that it leads from

@@ -19,7 +19,7 @@
 namespace lazuli::graph {
 
 // The first byte of every message. docs/global-heap.md has the format.
-inline constexpr uint8_t kWireVersion = 12;
+inline constexpr uint8_t kWireVersion = 13;
 
 // A message is a series of items, each of which starts with one of these.
 enum class Item : uint8_t {

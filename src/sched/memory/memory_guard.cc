@@ -9,6 +9,7 @@
 #include "machine/eviction.h"
 #include "machine/heap_summary.h"
 #include "machine/spill/bales.h"
+#include "machine/stored_data.h"
 
 namespace lazuli::sched {
 namespace {
@@ -236,7 +237,9 @@ void MemoryGuard::shed(size_t limit_bytes) {
   if (needs_copies() && !is_overfull(limit_bytes)) return;
   const size_t before_bytes = used_bytes();
   const uint64_t collections = heap.statistics().major_collections;
-  global_heap_.shed(is_overfull(limit_bytes));
+  const bool is_overfull_now = is_overfull(limit_bytes);
+  if (is_overfull_now) machine_.stored_data().evict();
+  global_heap_.shed(is_overfull_now);
   if (heap.statistics().major_collections == collections) return;
   spdlog::debug("shedding took a node from {} to {} bytes, after {} ms of work", before_bytes, used_bytes(),
                 worked / 1ms);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "machine/spill/bales.h"
+#include "machine/stored_data.h"
 
 namespace lazuli::sched {
 namespace {
@@ -107,6 +108,7 @@ void Spiller::spill(size_t spare_bytes, bool keeps_copies, Measure measure, Time
   bales.close_gaps(heap.limit_bytes() / 2);
   size_t before_bytes = 0;
   machine::BalingPlan made;
+  machine_.stored_data().forget_own();
   global_heap_.bale([&]() -> std::optional<machine::BalingPlan> {
     const std::optional<size_t> used_bytes = measure();
     if (!used_bytes) return std::nullopt;
@@ -126,7 +128,10 @@ void Spiller::spill(size_t spare_bytes, bool keeps_copies, Measure measure, Time
   const uint64_t collections = heap.statistics().major_collections;
   const auto all_bytes = [&] { return bales.cellar().bytes() + heap.statistics().live_bytes; };
   const size_t kept_bytes = all_bytes();
-  if (!keeps_copies) global_heap_.shed();
+  if (!keeps_copies) {
+    machine_.stored_data().evict();
+    global_heap_.shed();
+  }
   if (heap.statistics().major_collections == collections && heap.statistics().live_bytes < before_bytes / 2 &&
       !makes_parcels_)
     machine_.heap().collect(true);

@@ -258,7 +258,7 @@ inline void Packer::put(Value value, Place place) {
   if (Reference::is(value)) value = look(tables_.machine, regions_.see_through(value));
   if (is_leaf(value)) return writer_.put_leaf(value);
   if (!place.is_root && must_stay_along(value, place.parent)) return put_digits(value);
-  if (try_region(value, place)) return;
+  if (try_stored(value, place) || try_region(value, place)) return;
   if (place.is_variable && !lent_.empty() && try_branch(value, place.parent)) return;
   value.is_evaluated() ? put_evaluated(value, place) : put_unevaluated(value, place);
 }

@@ -118,6 +118,7 @@ class Packer {
   void put_extras(std::span<const Address> extras);
   void put(Value value, Place place);
   bool is_headless(Value value);
+  bool try_stored(Value value, Place place);
   bool try_region(Value value, Place place);
   void put_evaluated(Value value, Place place);
   void put_digits(Value digits);

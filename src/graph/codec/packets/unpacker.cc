@@ -233,6 +233,8 @@ Value Unpacker::read(Place place) {
       return read_branch(place);
     case op::kRegion:
       return read_region(place);
+    case op::kStored:
+      return read_stored();
     case op::kLazyArray:
       return add_lazy_array(place);
     case op::kFailure: {

@@ -67,6 +67,7 @@ class Unpacker {
   Value read_chain(Place place);
   Value read_reference(uint8_t op, Place place);
   Value read_region(Place place);
+  Value read_stored();
   Value seen(Address address);
   // Returns the object's position.
   uint32_t push_pointers(Value object, Place place);

@@ -98,6 +98,7 @@ class Regions final : public Component, public machine::Opener {
   Origins& origins() { return origins_; }
   heap::Heap& heap();
   CodeTable& code();
+  machine::Machine& machine();
 
   // For one that has just been declared of a spark's result. See Note [Outboxes].
   void note_result(const Region& region);

@@ -12,6 +12,7 @@
 #include "graph/codec/regions/directories.h"
 #include "graph/codec/regions/reference.h"
 #include "graph/names/placeholders.h"
+#include "machine/stored_data.h"
 
 namespace lazuli::graph {
 namespace {
@@ -288,8 +289,8 @@ void Sealer::put_unusual(Value value) {
   }
   const Header header = value.header();
   const Frame& parent = frames_.end()[-1];
-  if (is_far(header)) return put_exit(value);
   const bool is_bytes = header.kind() == Kind::Bytes;
+  if (is_bytes ? regions_.machine().stored_data().has(value) : is_far(header)) return put_exit(value);
   if (is_bytes ? !has_identity(header) || must_stay_along(value, parent.object)
                : header.pointer_count() == 0) {
     if (is_graph_) vertices_->skip();

@@ -44,7 +44,7 @@ Findings::Findings(Tables& tables, Costs& costs, TreeRecipes& trees)
       values_(tables.heap, table_),
       exchange_(tables.options, tables.host, tables.counters, table_, {static_cast<char>(Letter::kFindings)}),
       names_(tables.heap),
-      finders_(tables.machine.evaluators(), {.keys = {tables.code, names_}}) {
+      finders_(tables.machine.evaluators(), {.keys = {tables.code, names_, &tables.machine.stored_data()}}) {
   tables_.heap.add_roots(this);
 }
 

@@ -14,7 +14,7 @@ namespace lazuli::graph {
 namespace {
 
 // The low byte of the first word of a value that is no immediate. That of data is its Kind.
-enum Form : uint8_t { kName = 0x10, kCode, kEnclosing };
+enum Form : uint8_t { kName = 0x10, kCode, kEnclosing, kStored };
 
 // Within its chunk. Where the chunks lie differs between two runs of one simulation.
 size_t place_of(Value object) { return object.bits / sizeof(Value) % heap::kChunkWords; }
@@ -95,6 +95,9 @@ bool ThunkKeys::put_contents(Value value) {
 bool ThunkKeys::put_value(Value value) {
   const Value end = follow(value);
   if (end.is_immediate()) return put(end.bits);
+  if (const auto recipe = stored_data_ != nullptr ? stored_data_->recipe_of(end) : std::nullopt)
+    return put(uint64_t{code_.of(recipe->header).number} << Value::kPayloadShift | kStored) &&
+           put(recipe->variable);
   // Until a collection, the name of a thunk that has been evaluated is still the link's.
   for (; !is_leaf(end); value = value.pointer(0)) {
     if (const Digest* name = names_.find(value)) return put_name(*name);

@@ -5,6 +5,7 @@
 //
 //   a copy of a thunk                    its address. That is its key too
 //   a variable of a lazy array's cells   the name that came with the array
+//   a file of stored data                its recipe, since each node reads its own
 //   anything else                        its address, from when a key has failed for want of a name
 //
 // A node may name what others do not. So a variable that is evaluated throughout, and not large, goes by the
@@ -20,12 +21,14 @@
 
 #include "graph/hints/entries/object_names.h"
 #include "graph/names/code_table.h"
+#include "machine/stored_data.h"
 
 namespace lazuli::graph {
 
 class ThunkKeys {
  public:
-  ThunkKeys(const CodeTable& code, const ObjectNames& names) : code_(code), names_(names) {}
+  ThunkKeys(const CodeTable& code, const ObjectNames& names, const machine::StoredData* stored_data = nullptr)
+      : code_(code), names_(names), stored_data_(stored_data) {}
 
   // The caller has claimed the thunk, which had `header`. In the mean, no more than so many words are spelt
   // for a call.
@@ -58,6 +61,7 @@ class ThunkKeys {
 
   const CodeTable& code_;
   const ObjectNames& names_;
+  const machine::StoredData* stored_data_;
   std::vector<uint64_t> words_;
   size_t most_words_ = 0;
   int64_t credit_words_ = kMostCredit;

@@ -1,0 +1,104 @@
+#include "machine/stored_data.h"
+
+#include <vector>
+
+#include "machine/input.h"
+
+namespace lazuli::machine {
+namespace {
+
+// A thunk may also have become a placeholder, or lead to a failure that other thunks share.
+bool is_string_or_thunk(Header header) {
+  return header.kind() == Kind::Bytes ? header.byte_count() >= StoredData::kLeastBytes
+                                      : header.kind() == Kind::Thunk || header.is_blackhole();
+}
+
+}  // namespace
+
+bool StoredData::Recipe::is_valid() const {
+  return header.kind() == Kind::Thunk && header.pointers() + header.raws() == 1 &&
+         (header.raws() == 1 || Value{variable}.is_immediate());
+}
+
+StoredData::StoredData(heap::Heap& heap, uint64_t first_file) : heap_(heap), first_file_(first_file) {
+  heap_.add_roots(this);
+}
+
+StoredData::~StoredData() { heap_.remove_roots(this); }
+
+void StoredData::note(Value bytes, Value thunk) {
+  if (thunk.is_evaluated() || !bytes.is_evaluated() || bytes.header().byte_count() < kLeastBytes) return;
+  const Recipe recipe{thunk.header(), thunk.object()[1]};
+  if (!recipe.is_valid()) return;
+  const InputPiece first(recipe.header.raws() == 1 ? recipe.variable : Value{recipe.variable}.payload());
+  if (first.file < first_file_) return;
+  const std::scoped_lock lock(mutex_);
+  const auto earlier = latest_.find(key_of(recipe));
+  add(bytes, {recipe, earlier == latest_.end() || items_.at(earlier->second.bits).is_own});
+}
+
+std::optional<StoredData::Recipe> StoredData::find(Value value) const {
+  if (!is_string_or_thunk(value.header())) return std::nullopt;
+  const std::scoped_lock lock(mutex_);
+  const auto found = items_.find(value.bits);
+  return found == items_.end() ? std::nullopt : std::optional(found->second.recipe);
+}
+
+Value StoredData::value_of(Recipe recipe) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto found = latest_.find(key_of(recipe)); found != latest_.end()) {
+    const Value value = follow(found->second);
+    if (!value.is_immediate() && is_string_or_thunk(value.header())) return value;
+  }
+  const Value thunk = make_thunk(recipe);
+  add(thunk, {recipe});
+  return thunk;
+}
+
+Value StoredData::make_thunk(Recipe recipe) {
+  const Value thunk = heap_.allocate(recipe.header, /*is_lasting=*/true);
+  thunk.object()[1] = recipe.variable;
+  return thunk;
+}
+
+void StoredData::add(Value value, Item item) {
+  items_[value.bits] = item;
+  latest_[key_of(item.recipe)] = value;
+  has_young_ = has_young_ || heap_.is_young(value);
+  is_empty_.store(false, std::memory_order_release);
+}
+
+void StoredData::forget_own() {
+  const std::scoped_lock lock(mutex_);
+  absl::erase_if(latest_, [&](const auto& entry) { return items_.at(entry.second.bits).is_own; });
+  absl::erase_if(items_, [](const auto& entry) { return entry.second.is_own; });
+}
+
+void StoredData::evict() {
+  std::vector<heap::Heap::Substitution> substitutions;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [bits, item] : items_) {
+      if (const Value value{bits}; !item.is_own && value.is_evaluated())
+        substitutions.push_back({value, make_thunk(item.recipe)});
+    }
+  }
+  if (!substitutions.empty()) heap_.substitute(substitutions);
+}
+
+void StoredData::sweep(heap::Collector& collector) {
+  if (!collector.is_major() && !has_young_) return;
+  has_young_ = false;
+  const auto latest = std::exchange(latest_, {});
+  for (const auto& [bits, item] : std::exchange(items_, {})) {
+    Value value{bits};
+    if (!collector.survives(value) || value.is_immediate()) continue;
+    items_[value.bits] = item;
+    has_young_ = has_young_ || collector.is_young(value);
+    const auto was = latest.find(key_of(item.recipe));
+    if (was != latest.end() && was->second.bits == bits) latest_[was->first] = value;
+  }
+  is_empty_ = items_.empty();
+}
+
+}  // namespace lazuli::machine
