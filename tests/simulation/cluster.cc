@@ -93,11 +93,18 @@ void Cluster::submit(const store::JobLimits& limits) {
 store::Task<> Cluster::follow_job(store::Session& session, store::JobLimits limits) {
   store::Submission submission{
       .program = program_.source, .arguments = program_.arguments, .key = "key", .limits = limits};
-  submission.read_input = [rest = std::string_view(program_.input)](std::span<char> buffer) mutable {
-    const size_t count = rest.copy(buffer.data(), buffer.size());
-    rest.remove_prefix(count);
-    return count;
+  const auto reader_of = [](std::string_view rest) {
+    return [rest](std::span<char> buffer) mutable {
+      const size_t count = rest.copy(buffer.data(), buffer.size());
+      rest.remove_prefix(count);
+      return count;
+    };
   };
+  submission.read_input = reader_of(program_.input);
+  for (const auto& [name, bytes] : program_.data) {
+    store::NewData data{.name = name, .read = reader_of(bytes)};
+    submission.data[name] = (co_await session.put(std::move(data))).version();
+  }
   const Hash job = co_await session.submit(std::move(submission), "");
   job_ = job;
   is_submitted_ = true;

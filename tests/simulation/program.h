@@ -32,7 +32,8 @@ struct Program {
   store::Program source;
   code::Executable executable;
   std::vector<std::string> arguments;
-  std::string input;  // Only a cluster reads it.
+  std::string input;                        // Only a cluster reads these two.
+  std::map<std::string, std::string> data;  // Stored, by name.
 };
 
 }  // namespace lazuli::simulation

@@ -24,7 +24,7 @@ class Heaps {
     Node(Heaps& heaps, size_t index, size_t packet_bytes, const std::vector<Header>& code, bool has_regions)
         : heaps_(heaps),
           index_(index),
-          machine({.heap = {.limit_bytes = size_t{1} << 30}}, *this),
+          machine({.heap = {.limit_bytes = size_t{1} << 30}, .first_stored_file = 1}, *this),
           graph({.self = peer(index),
                  .root = peer(0),
                  .code = code,

@@ -7,7 +7,6 @@
 
 #include "graph/codec/packet.h"
 #include "graph/codec/regions/directories.h"
-#include "machine/stored_data.h"
 
 namespace lazuli::graph {
 namespace {
@@ -230,8 +229,8 @@ Heads::Verdict Heads::probe(Value value, size_t least_words, bool is_familiar) {
       if (may_be_outbox && kStepsPerHole * ++holes <= steps) continue;
       return Verdict::Lazy;
     }
-    if (!object.is_evaluated() || (Origins::may_have(header) && (tables_.machine.stored_data().has(object) ||
-                                                                 regions_.origins().find(object)))) {
+    if (!object.is_evaluated() || (Origins::may_have(header) &&
+                                   (regions_.stored_data().has(object) || regions_.origins().find(object)))) {
       words += kMentionWords;
       continue;
     }

@@ -67,7 +67,7 @@ Regions::~Regions() { tables_.machine.set_opener(nullptr); }
 
 heap::Heap& Regions::heap() { return tables_.heap; }
 
-machine::Machine& Regions::machine() { return tables_.machine; }
+machine::StoredData& Regions::stored_data() { return tables_.machine.stored_data(); }
 CodeTable& Regions::code() { return tables_.code; }
 
 Value Regions::value_of(Value remote) {

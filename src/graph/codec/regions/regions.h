@@ -44,6 +44,7 @@
 #include "graph/names/component.h"
 #include "graph/names/directory.h"
 #include "machine/opener.h"
+#include "machine/stored_data.h"
 
 namespace lazuli::graph {
 
@@ -98,7 +99,7 @@ class Regions final : public Component, public machine::Opener {
   Origins& origins() { return origins_; }
   heap::Heap& heap();
   CodeTable& code();
-  machine::Machine& machine();
+  machine::StoredData& stored_data();
 
   // For one that has just been declared of a spark's result. See Note [Outboxes].
   void note_result(const Region& region);

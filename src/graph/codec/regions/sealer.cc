@@ -12,7 +12,6 @@
 #include "graph/codec/regions/directories.h"
 #include "graph/codec/regions/reference.h"
 #include "graph/names/placeholders.h"
-#include "machine/stored_data.h"
 
 namespace lazuli::graph {
 namespace {
@@ -290,7 +289,7 @@ void Sealer::put_unusual(Value value) {
   const Header header = value.header();
   const Frame& parent = frames_.end()[-1];
   const bool is_bytes = header.kind() == Kind::Bytes;
-  if (is_bytes ? regions_.machine().stored_data().has(value) : is_far(header)) return put_exit(value);
+  if (is_bytes ? regions_.stored_data().has(value) : is_far(header)) return put_exit(value);
   if (is_bytes ? !has_identity(header) || must_stay_along(value, parent.object)
                : header.pointer_count() == 0) {
     if (is_graph_) vertices_->skip();
