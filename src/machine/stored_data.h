@@ -49,8 +49,6 @@ class StoredData : private heap::Roots {
   [[nodiscard]] std::optional<Recipe> recipe_of(Value value) const {
     return is_empty_.load(std::memory_order_acquire) ? std::nullopt : find(value);
   }
-  // Whether a value that is no link and no immediate is such a string.
-  [[nodiscard]] bool has(Value value) const { return value.is_evaluated() && recipe_of(value); }
   // For a valid recipe from another node.
   Value value_of(Recipe recipe);
 

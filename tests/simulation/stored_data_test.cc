@@ -50,9 +50,7 @@ class Site : private ScratchVault, public Cluster {
     EXPECT_TRUE(run_until_answered(network().now() + 10min));
     return answer();
   }
-  [[nodiscard]] double counter(const std::string& name) const {
-    return store::counter(status().stats(), name);
-  }
+  [[nodiscard]] double counter(const char* name) const { return store::counter(status().stats(), name); }
   // Runs until a node other than the root has been sent that many chunks, and returns it.
   size_t await_chunks(size_t count) {
     std::map<net::Address, size_t> chunks;
@@ -122,7 +120,7 @@ TEST_P(StoredData, OutlivesTheRootThroughASnapshot) {
 
 TEST(StoredData, IsReadAgainByNodesThatAreFull) {
   const Program program = reader("maps");
-  Site site(program, 3, 2, size_t{10} << 20);
+  Site site(program, 3, 2, size_t{24} << 20);
   EXPECT_EQ(site.finish(), answer_of(program));
   EXPECT_GT(site.counter("spilled_bytes"), 0);
 }
@@ -160,7 +158,7 @@ TEST(DataRelay, AParentThatDoesNotAnswerIsPassedOver) {
   site.network().set_tap([&](const net::Address& to, net::Message& message) {
     if (!Site::is_chunk(message)) return;
     wire::Control nothing;
-    nothing.mutable_chunk()->set_hash(Hash::of("another").view());
+    nothing.mutable_chunk()->set_hash(std::string(sizeof(Hash), 0));
     message.bytes =
         nothing.SerializeAsString() + message.bytes.substr(message.bytes.size() - sizeof(node::RunId));
     ++withheld[to];

@@ -47,6 +47,20 @@ TEST_F(StoredStrings, ArriveAsOneThunkForEachFileAndThenAsTheReadersOwnString) {
   EXPECT_LT(heaps_[0].graph.counters().bytes_sent + heaps_[1].graph.counters().bytes_sent, 1000);
 }
 
+TEST_F(StoredStrings, SlicesInALargeValueCostNoFetchEach) {
+  const heap::Handle file = read(0, kFile);
+  Value slices = Value::nullary(0);
+  for (int i = 0; i < 20'000; ++i) slices = heaps_[0].pair(file.get(), slices);
+  const Heaps::Shared shared = heaps_.share(0, 1, slices);
+  const heap::Handle thunk = heaps_[1].keep(stored(1).value_of({kRead, kFile}));
+  int count = 0;
+  for (heap::Handle rest = heaps_[1].keep(shared.value.get()); !heaps_[1].force(rest.get()).is_immediate();
+       rest.set(rest.get().pointer(1)))
+    count += follow(rest.get().pointer(0)) == thunk.get() ? 1 : 0;
+  EXPECT_EQ(count, 20'000);
+  EXPECT_LT(heaps_[1].graph.counters().fetch_round_trips, 20);
+}
+
 TEST_F(StoredStrings, AreSentIfTheyAreOnlyAttachedFiles) {
   const heap::Handle attached = read(0, 0);
   EXPECT_EQ(heaps_[1].force(heaps_.share(0, 1, attached.get()).value.get()).bytes(), attached.get().bytes());
@@ -76,7 +90,7 @@ TEST_F(StoredStrings, AFullNodeTurnsItsCopiesBackIntoThunksAndMaySpillItsOwn) {
   EXPECT_EQ(follow(pair.get().pointer(0)), stored(0).value_of({kRead, kFile}));
   EXPECT_EQ(follow(pair.get().pointer(0)).header(), kRead);
   EXPECT_EQ(pair.get().pointer(1).bytes(), std::string(machine::StoredData::kLeastBytes, 2));
-  EXPECT_FALSE(stored(0).has(pair.get().pointer(1)));
+  EXPECT_FALSE(stored(0).recipe_of(pair.get().pointer(1)));
 }
 
 }  // namespace

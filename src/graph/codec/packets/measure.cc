@@ -27,7 +27,7 @@ bool Measure::fits(std::span<const Value> roots, PeerId reader, Scope scope, siz
   };
   const auto is_left_out = [&](Value object) {
     if (is_leaf(object)) return false;
-    if (is_far(object.header()) || tables_.machine.stored_data().has(object)) return true;
+    if (is_far(object.header()) || tables_.machine.stored_data().recipe_of(object)) return true;
     if (object.is_evaluated() && Origins::may_have(object.header())) {
       const Origin origin = origins_.find(object);
       bytes += origin ? kMentionBytes : 0;

@@ -144,6 +144,12 @@ void Decoder::run(const char8_t* at, const char8_t* end, Value* floor) {
     case piece::kShared:
       *top = take_shared(at, end, top);
       return top + 1;
+    case piece::kStored: {
+      const machine::StoredData::Recipe recipe{code_.at(take_number(at)).header, take_number(at)};
+      if (!recipe.is_valid()) malformed_piece("a bad recipe for stored data");
+      *top = stored_data_.value_of(recipe);
+      return top + 1;
+    }
     case piece::kKnot:
       tie_knot(at);
       return top;

@@ -15,6 +15,7 @@
 #include "graph/names/routes.h"
 #include "graph/names/scratch.h"
 #include "heap/heap.h"
+#include "machine/stored_data.h"
 
 namespace lazuli::graph {
 
@@ -25,8 +26,9 @@ class alignas(heap::kCacheLineBytes) Decoder {
     Value value;
   };
 
-  Decoder(heap::Heap& heap, CodeTable& code, Routes& routes, size_t piece_bytes)
-      : heap_(heap), code_(code), routes_(routes), piece_bytes_(piece_bytes) {}
+  Decoder(heap::Heap& heap, CodeTable& code, Routes& routes, machine::StoredData& stored_data,
+          size_t piece_bytes)
+      : heap_(heap), code_(code), routes_(routes), stored_data_(stored_data), piece_bytes_(piece_bytes) {}
 
   // The piece must be here. No other thread can reach the objects until the caller shows them. `is_lasting`
   // says that they will outlive the nursery. Throws Error on malformed bytes.
@@ -79,6 +81,7 @@ class alignas(heap::kCacheLineBytes) Decoder {
   heap::Heap& heap_;
   CodeTable& code_;
   Routes& routes_;
+  machine::StoredData& stored_data_;
   size_t piece_bytes_;
 
   Region* region_ = nullptr;

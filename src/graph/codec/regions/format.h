@@ -61,6 +61,7 @@ enum Op : uint8_t {
   kGraph,        // only at the start: every object gets a number
   kRepeat,       // the value that was numbered so many before the last
   kKnot,         // the number of an object, its field, and the number of what that is to point to
+  kStored,       // the number of a thunk's code, and its variable. See Note [Stored data]
   kFirstNullary = 16,
   kFirstLongWord = 24,  // Plus the bytes of the signed word that follows.
   kFirstWord = 32,

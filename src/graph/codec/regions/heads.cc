@@ -219,7 +219,7 @@ Heads::Verdict Heads::probe(Value value, size_t least_words, bool is_familiar) {
     if (object.is_immediate()) continue;
     // If one that a packet has left made this look lazy, packets would cut it too, and leave more.
     const Placeholder* record = tables_.placeholders.of(object);
-    if (record != nullptr && record->is_ready()) {
+    if ((record != nullptr && record->is_ready()) || regions_.stored_data().recipe_of(object)) {
       words += kMentionWords;
       continue;
     }
@@ -229,8 +229,7 @@ Heads::Verdict Heads::probe(Value value, size_t least_words, bool is_familiar) {
       if (may_be_outbox && kStepsPerHole * ++holes <= steps) continue;
       return Verdict::Lazy;
     }
-    if (!object.is_evaluated() || (Origins::may_have(header) &&
-                                   (regions_.stored_data().has(object) || regions_.origins().find(object)))) {
+    if (!object.is_evaluated() || (Origins::may_have(header) && regions_.origins().find(object))) {
       words += kMentionWords;
       continue;
     }

@@ -57,8 +57,8 @@ Value load(const Value& slot) { return {__atomic_load_n(&slot.bits, __ATOMIC_ACQ
 Regions::Regions(Tables& tables)
     : tables_(tables), sizes_(sizes_for(tables.options.packet_bytes)), origins_(tables.heap.evaluators()) {
   for (size_t i = 0; i < tables.heap.evaluators(); ++i)
-    decoders_.push_back(
-        std::make_unique<Decoder>(tables.heap, tables.code, tables.routes, sizes_.piece_bytes));
+    decoders_.push_back(std::make_unique<Decoder>(tables.heap, tables.code, tables.routes, stored_data(),
+                                                  sizes_.piece_bytes));
   tables.machine.set_opener(this);
   tables.directory.set_exits([this](Address address) { return exit_at(address); });
 }

@@ -279,6 +279,13 @@ void Sealer::put_unusual(Value value) {
     put_immediate(at, value);
     return ops_.set_end(at);
   }
+  if (const auto recipe = stored_data_.recipe_of(value)) {
+    char8_t* at = ops_.reserve(kMaxStepBytes);
+    *at++ = piece::kStored;
+    put_number(at, code_.of(recipe->header).number);
+    put_number(at, recipe->variable);
+    return ops_.set_end(at);
+  }
   if (!value.is_evaluated()) {
     if (!Reference::is(value)) return put_exit(value);
     const Reference reference = Reference::of(value);
@@ -288,8 +295,8 @@ void Sealer::put_unusual(Value value) {
   }
   const Header header = value.header();
   const Frame& parent = frames_.end()[-1];
+  if (is_far(header)) return put_exit(value);
   const bool is_bytes = header.kind() == Kind::Bytes;
-  if (is_bytes ? regions_.stored_data().has(value) : is_far(header)) return put_exit(value);
   if (is_bytes ? !has_identity(header) || must_stay_along(value, parent.object)
                : header.pointer_count() == 0) {
     if (is_graph_) vertices_->skip();

@@ -123,6 +123,7 @@ class Sealer : private heap::Roots {
   Regions& regions_;
   heap::Heap& heap_ = regions_.heap();
   const CodeTable& code_ = regions_.code();
+  const machine::StoredData& stored_data_ = regions_.stored_data();
   const size_t piece_bytes_ = regions_.sizes().piece_bytes;
   Region& region_;
   Value card_ = region_.card;
