@@ -1,5 +1,6 @@
 #include "machine/stored_data.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "machine/input.h"
@@ -69,20 +70,20 @@ void StoredData::add(Value value, Item item) {
 }
 
 void StoredData::forget_own() {
-  const std::scoped_lock lock(mutex_);
   absl::erase_if(latest_, [&](const auto& entry) { return items_.at(entry.second.bits).is_own; });
   absl::erase_if(items_, [](const auto& entry) { return entry.second.is_own; });
 }
 
+// In an order that a simulation can repeat.
 void StoredData::evict() {
-  std::vector<heap::Heap::Substitution> substitutions;
-  {
-    const std::scoped_lock lock(mutex_);
-    for (const auto& [bits, item] : items_) {
-      if (const Value value{bits}; !item.is_own && value.is_evaluated())
-        substitutions.push_back({value, make_thunk(item.recipe)});
-    }
+  std::vector<std::pair<Value, Recipe>> copies;
+  for (const auto& [bits, item] : items_) {
+    if (!item.is_own && Value{bits}.is_evaluated()) copies.emplace_back(Value{bits}, item.recipe);
   }
+  std::ranges::sort(copies, {}, [](const auto& copy) { return key_of(copy.second); });
+  std::vector<heap::Heap::Substitution> substitutions;
+  substitutions.reserve(copies.size());
+  for (const auto& [copy, recipe] : copies) substitutions.push_back({copy, make_thunk(recipe)});
   if (!substitutions.empty()) heap_.substitute(substitutions);
 }
 

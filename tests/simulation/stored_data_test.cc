@@ -120,7 +120,7 @@ TEST_P(StoredData, OutlivesTheRootThroughASnapshot) {
 
 TEST(StoredData, IsReadAgainByNodesThatAreFull) {
   const Program program = reader("maps");
-  Site site(program, 3, 2, size_t{24} << 20);
+  Site site(program, 3, 2, size_t{9} << 20);
   EXPECT_EQ(site.finish(), answer_of(program));
   EXPECT_GT(site.counter("spilled_bytes"), 0);
 }
