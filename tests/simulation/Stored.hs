@@ -22,6 +22,8 @@ main = do
         | depth == 0 = look (file p) p
         | otherwise = sum (parMap rseq (tree (depth - 1)) [2 * p, 2 * p + 1])
       cells = listArray (0, 999) [probe 20 (file i) i + (if i < 2 then 0 else cells ! (i `div` 2)) | i <- [0 .. 999]]
+      -- Cheap thunks, which are copied, and are the only way to the files.
+      windows = listArray (0, 4999) [(probe 3 (window i) i, window i) | i <- [0 .. 4999]]
       hoard p = Map.fromList [(k, window (k + p)) | k <- [1 .. 3000]]
   print $ case how of
     "whole" -> parMap rseq (\p -> look one p + look other p) parts
@@ -31,3 +33,4 @@ main = do
                in map (sum . map (\text -> probe 1 text 1) . Map.elems) made ++ map Map.size made
     "tree" -> [tree (length (takeWhile (< length parts) (iterate (* 2) 1))) 1]
     "cells" -> parMap rseq (\p -> look one (sum [cells ! (p * k `rem` 1000) | k <- [1 .. 30]])) parts
+    "windows" -> parMap rseq (\p -> sum [probe 50 (snd (windows ! (p * k `rem` 5000))) k | k <- [1 .. read stepsText `div` 50]]) parts

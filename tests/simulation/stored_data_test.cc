@@ -82,7 +82,7 @@ class StoredData : public testing::TestWithParam<const char*> {
   const Answer expected_ = answer_of(program_);
 };
 INSTANTIATE_TEST_SUITE_P(Ways, StoredData,
-                         testing::Values("whole", "results", "map", "maps", "tree", "cells"));
+                         testing::Values("whole", "results", "map", "maps", "tree", "cells", "windows"));
 
 TEST_P(StoredData, IsNeverSentAsAValue) {
   Site site(program_, 4);

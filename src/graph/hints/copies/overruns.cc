@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "machine/joint.h"
+#include "machine/stored_data.h"
 #include "policy/copying.h"
 
 namespace lazuli::graph {
@@ -138,8 +139,9 @@ void Overruns::examine(Suspect& suspect) {
 }
 
 // What has an address and is no copy is the one that others ask for. But this node may have given its own
-// address to a thunk that has grown from a copy.
+// address to a thunk that has grown from a copy. For stored data, a home would only answer with its recipe.
 Overruns::Origin Overruns::origin_of(Value thunk, CodeNumber code) const {
+  if (tables_.machine.stored_data().recipe_of(thunk)) return Origin::kShared;
   const Directory& directory = tables_.directory;
   const Entry entry = directory.find(thunk);
   if (entry == kNoEntry) return Origin::kUnknown;
