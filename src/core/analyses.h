@@ -1,6 +1,8 @@
 // The whole-program analyses on which worker/wrapper splitting rests. All need current occurrences.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <vector>
 
 #include "core/demand.h"
@@ -9,8 +11,10 @@
 namespace lazuli::core {
 
 // The demand on every parameter, on every variable that `let` binds to something other than a function, and
-// on the variable of every case with one alternative.
-VarTable<Demand> analyse_demands(const Program& program);
+// on the variable of every case with one alternative. It also fills in `branches`, whose keys are the bodies
+// of alternatives.
+using BranchDemands = absl::flat_hash_map<const Expr*, Demands>;
+VarTable<Demand> analyse_demands(const Program& program, BranchDemands* branches = nullptr);
 
 // The parameters whose arguments are always values, or thunks that may be speculated.
 VarTable<bool> find_ready_parameters(const Program& program, VarTable<Demand>& demands);

@@ -18,7 +18,7 @@ constexpr size_t kMostListSize = 200;  // Each copy of a list may fuse with its 
 constexpr size_t kMostListCopies = 3;
 
 bool is_built_list(const Expr* expr) {
-  while (is_let(expr)) expr = expr->body;
+  while (is_let(expr) || expr->alts.size() == 1) expr = is_let(expr) ? expr->body : expr->alts[0].body;
   const Var* head = head_of(expr);
   return head != nullptr && builds_list(head->role);
 }

@@ -66,6 +66,11 @@ void Demands::add(const Var* var, const Demand& demand) {
   found->second = limited(core::both(found->second, demand), kMostDepth);
 }
 
+bool Demands::is_strict(const Var* var) const {
+  const auto found = std::ranges::lower_bound(entries_, var->id, {}, &Entry::first);
+  return found != entries_.end() && found->first == var->id && found->second.strictness == Strictness::Strict;
+}
+
 Demand Demands::remove(const Var* var) {
   const auto found = std::ranges::lower_bound(entries_, var->id, {}, &Entry::first);
   if (found == entries_.end() || found->first != var->id) return unlisted();

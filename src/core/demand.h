@@ -49,6 +49,7 @@ class Demands {
   void either(const Demands& other);
   void make_lazy();
 
+  [[nodiscard]] bool is_strict(const Var* var) const;
   [[nodiscard]] bool fails() const { return fails_; }
   bool operator==(const Demands&) const = default;
 

@@ -34,6 +34,8 @@ struct Signature {
 
 class DemandAnalyser {
  public:
+  explicit DemandAnalyser(BranchDemands* branches) : branches_(branches) {}
+
   VarTable<Demand> run(const Program& program) && {
     for (const BindingGroup& group : dependency_groups(program.globals)) {
       functions(group.bindings, group.is_recursive, kReturned);
@@ -174,6 +176,7 @@ class DemandAnalyser {
     Demand wanted = kEvaluated;
     for (const Alt& alt : expr->alts) {
       Demands branch = analyse(alt.body, demand);
+      if (branches_ != nullptr && branches_->contains(alt.body)) branches_->at(alt.body) = branch;
       Demand matched{Strictness::Strict, Use::Fields};
       for (const Var* var : alt.vars) matched.fields.push_back(branch.remove(var));
       const Demand of_binder = branch.remove(expr->var);
@@ -203,6 +206,7 @@ class DemandAnalyser {
     return demands;
   }
 
+  BranchDemands* branches_;
   VarTable<Demand> demands_;
   VarTable<Signature*> signatures_;
   std::deque<Signature> storage_;
@@ -210,6 +214,8 @@ class DemandAnalyser {
 
 }  // namespace
 
-VarTable<Demand> analyse_demands(const Program& program) { return DemandAnalyser().run(program); }
+VarTable<Demand> analyse_demands(const Program& program, BranchDemands* branches) {
+  return DemandAnalyser(branches).run(program);
+}
 
 }  // namespace lazuli::core

@@ -9,6 +9,7 @@ namespace {
 
 // In the units of code_size.
 constexpr size_t kOnlyCallSize = 300;  // A function this small moves to its only call.
+constexpr size_t kFoldingJoinSize = 60;
 constexpr size_t kColdSize = 14;
 constexpr size_t kLargestSize = 1000;
 constexpr size_t kLiteralGain = 12;
@@ -110,7 +111,11 @@ bool should_inline(const Var* function, const Guidance& guidance, const CallSite
   const Usage& usage = function->usage;
   if (usage.count == 1 && !usage.is_copied && !is_loop_exit(function) && guidance.size <= kOnlyCallSize)
     return true;
-  if (usage.is_join && guidance.folds) return false;
+  // A copy would keep a list from fusing, unless that is the argument.
+  if (usage.is_join && guidance.folds) {
+    return site.phase == Phase::Fusion && usage.count == 2 && guidance.size <= kFoldingJoinSize &&
+           guidance.params.size() == 1 && guidance.params[0].list;
+  }
   const Limits& limits = site.phase < Phase::Main ? kWhileFusing : kAfterFusing;
   size_t allowance = (usage.is_join ? limits.jump_size : limits.call_size) + guidance.params.size() / 2;
   for (size_t i = 0; i < guidance.params.size(); ++i)

@@ -41,6 +41,7 @@ void localise_constants(Program& program);                         // *
 void add_action_barriers(Program& program);                        // *
 void split_workers(Program& program);                              // *
 bool specialise_call_patterns(Program& program);                   // * Says whether anything changed.
+bool split_early_exits(Program& program);                          // * Says whether anything changed.
 void outline_failures(Program& program);                           // *
 void add_eager_paths(Program& program);                            // *
 void spell_out_strings(Program& program, size_t most_characters);  // Takes any Core.

@@ -81,6 +81,16 @@ const Expr* unpacked_literal(const Expr* expr) {
   return literal->kind == Kind::Bytes ? literal : nullptr;
 }
 
+bool may_spark(const Expr* node) {
+  if (node->kind == Kind::Prim) return node->primitive == Primitive::Spark;
+  if (node->kind != Kind::Var || !node->var->is_library || !node->var->name.starts_with("Control.Parallel"))
+    return false;
+  // A strategy that is a constant floats away, and leaves only the function that applies it.
+  constexpr std::array kNames{".par", ".spark", ".rpar", ".using", ".withStrategy"};
+  return std::ranges::any_of(
+      kNames, [&](const char* name) { return node->var->name.find(name) != std::string::npos; });
+}
+
 bool is_thunk(const Binding& binding) {
   return !is_value(binding.value) && !is_atom(binding.value) && !binding.var->usage.is_join &&
          binding.var->inlining != Inlining::Never;

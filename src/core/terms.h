@@ -90,6 +90,9 @@ inline bool is_library_name(const Var* var, std::string_view name) {
 // It is library code for text, which is large and seldom takes much of a run. It is compiled for size.
 bool is_cold(const Var* global);
 
+// Whether this one node is a spark, or names a function of the library that makes them.
+bool may_spark(const Expr* node);
+
 // One that the optimiser may evaluate early.
 bool is_thunk(const Binding& binding);
 

@@ -129,6 +129,49 @@ f n | n < 2 = n
     EXPECT_EQ(count_nodes(side.body, is_let) > 0, count_nodes(side.body, is_barrier) > 0) << subject.text();
 }
 
+class CutOff : public testing::TestWithParam<const char*> {};
+
+TEST_P(CutOff, MakesNoListOnItsSequentialSide) {
+  const Subject subject(std::string("f :: Int -> Int\nf n | n < 2 = 1\n    ") + GetParam() +
+                        "\n  where below = [f (n - k) | k <- [1 .. n], k * k `rem` n /= 1]");
+  const Expr* cut_off = nullptr;
+  const auto sparks = [](const Expr* expr) { return count_nodes(expr, may_spark) > 0; };
+  for_each_node(subject.code(), [&](const Expr* node) {
+    if (cut_off == nullptr && node->body != nullptr && node->body->args.size() == 2 &&
+        node->body->args[0]->word == 20)
+      cut_off = node;
+  });
+  ASSERT_NE(cut_off, nullptr) << subject.text();
+  const auto is_cell = [&](const Expr* node) {
+    return node->kind == Kind::Con && node->constructor == subject.program().cons;
+  };
+  EXPECT_EQ(count_nodes(subject.code(), is_cell), count_nodes(cut_off, is_cell)) << subject.text();
+  for (const Alt& side : cut_off->alts)
+    EXPECT_EQ(count_nodes(side.body, is_cell) > 0, sparks(side.body)) << subject.text();
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Optimise, CutOff,
+    testing::Values("| n > 20 = sum (below `using` parList rseq) | otherwise = sum below",
+                    "| n > 20 = sum (withStrategy (parList rdeepseq) below) | otherwise = sum below",
+                    "| otherwise = sum (below `using` if n > 20 then parList rseq else r0)"));
+
+TEST(Optimise, AnArgumentThatOnlyAnEarlyExitLeavesIsNoThunk) {
+  const Subject subject(R"(f :: Int -> Int
+f n = go (product [1 .. n]) n
+  where go :: Int -> Int -> Int
+        go _ 0 = 0
+        go x k = if even x then go (sum [1 .. x `rem` 9]) (k - 1) else k + go (product [x .. k]) (k - 1))");
+  EXPECT_EQ(subject.allocations(), 0U) << subject.text();
+}
+
+TEST(Optimise, NorIsAnInvariantThatEachRoundOfALoopNeeds) {
+  const Subject subject(R"(f :: Int -> [Int] -> Int
+f n xs = sum [x * step | x <- xs] where step = product [1 .. n])",
+                        "f n (replicate n 1)");
+  EXPECT_EQ(subject.allocations(), 0U) << subject.text();
+}
+
 TEST(Optimise, ReturnsANestedProductInRegisters) {
   const Subject subject(
       "f :: Int -> (Int, Int)\nf 0 = (0, 1)\nf n = case f (n - 1) of (a, b) -> let c = a + b in b `seq` c "
