@@ -7,6 +7,7 @@
 // prefetched arrives while the others work. Each has its own stack and its own piece of the old space, so
 // structures are not interleaved there. A lone thread gains nothing by them.
 #include <algorithm>
+#include <cstring>
 
 #include "code/abi.h"
 #include "heap/collection.h"
@@ -91,9 +92,58 @@ class Collector::Loop {
   [[gnu::always_inline]] void run_alone() {
     Value** pending = self_.pending_;
     size_t fuel = self_.fuel_;
-    for (; fuel > 0 && !is_odd(pending[-1]); --fuel) step(pending, self_.old_.top, self_.old_.end, nullptr);
+    const bool evacuates = !kMajor && self_.is_evacuating_ && nursery_part_ != 0;
+    for (; fuel > 0 && !is_odd(pending[-1]); --fuel) {
+      step(pending, self_.old_.top, self_.old_.end, nullptr);
+      if (evacuates && is_young(reinterpret_cast<uint64_t>(pending[-1]))) fuel -= evacuate(pending, fuel - 1);
+    }
     self_.pending_ = pending;
     self_.fuel_ = fuel;
+  }
+
+  // Most of an evacuation: plain objects that young ones point to. They lie in the cache and come in
+  // patterns, so here branches are quicker. It stops at any other slot, and gives the number of copies.
+  [[gnu::noinline]] size_t evacuate(Value**& stack, size_t most) {
+    const uint64_t part = nursery_part_;
+    const auto is_in_eden = [&](uint64_t bits) { return bits / Spaces::kPartBytes == part; };
+    Value** pending = stack;
+    uint64_t* to = survivor_top_;
+    size_t count = 0;
+    while (count < most && !is_odd(pending[-1]) && is_young(reinterpret_cast<uint64_t>(pending[-1]))) {
+      Value* const slot = pending[-1];
+      const Value value{load(slot->bits)};
+      if (!is_in_eden(value.bits) || value.is_immediate()) {
+        --pending;
+        continue;
+      }
+      uint64_t* const from = value.object();
+      const Header header{*from};
+      const size_t words = 1 + header.pointers() + header.raws();
+      if (!is_of(kPlainKinds, header) || words - 2 > kPlainWords - 2) [[unlikely]] {
+        if (!header.is_link() && header.kind() != Kind::Forwarded) break;
+        store(slot->bits, header.is_link() ? from[1] : header.bits);
+        continue;
+      }
+      --pending;
+      prefetch<false>(value.bits + kListAheadBytes);
+      prefetch<true>(reinterpret_cast<uint64_t>(to + 2 * kPrefetchedWords));
+#pragma nounroll
+      for (size_t word = 0; word < words; word += kSmallWords)
+        std::memcpy(to + word, from + word, kSmallWords * kWordBytes);
+#pragma nounroll
+      for (size_t word = header.pointers(); word > 0; --word) {
+        if (!is_in_eden(from[word])) continue;
+        prefetch<false>(from[word]);
+        *pending++ = reinterpret_cast<Value*>(to + word);
+      }
+      *from = reinterpret_cast<uint64_t>(to) | value.tag();
+      store(slot->bits, *from);
+      to += words;
+      ++count;
+    }
+    stack = pending;
+    copied_words_ += to - std::exchange(survivor_top_, to);
+    return count;
   }
 
   [[gnu::always_inline]] void run_lanes() {

@@ -31,6 +31,7 @@ bool is_short_integer(uint64_t bits) {
 // Whether a primitive keeps no value, never waits, and makes only what an eden has room for.
 bool is_modest(Primitive primitive, uint64_t a, uint64_t b) {
   constexpr size_t kMostWords = heap::OldSpace::kLargeWords / 2;
+  constexpr int64_t kMostShift = 4096;
   using enum Primitive;
   switch (primitive) {
     case ArrayNew:
@@ -53,6 +54,10 @@ bool is_modest(Primitive primitive, uint64_t a, uint64_t b) {
     case IntegerXor:
     case IntegerCompare:
       return is_short_integer(a) && is_short_integer(b);
+    case IntegerShift:
+      return is_short_integer(a) && static_cast<int64_t>(b) <= kMostShift;
+    case IntegerToWord:
+    case IntegerPopCount:
     case IntegerLog2:
     case IntegerShow:
     case IntegerEncodeDouble:
