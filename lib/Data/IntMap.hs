@@ -154,10 +154,10 @@ notMember :: Key -> IntMap a -> Bool
 notMember key m = not (member key m)
 
 lookupLT, lookupLE, lookupGT, lookupGE :: Key -> IntMap a -> Maybe (Key, a)
-lookupLT !key m = Core.lastPassing (< key) m
-lookupLE !key m = Core.lastPassing (<= key) m
-lookupGT !key m = Core.firstFailing (<= key) m
-lookupGE !key m = Core.firstFailing (< key) m
+lookupLT !key !m = if key == minBound then Nothing else Core.atMost (key - 1) m
+lookupLE key m = Core.atMost key m
+lookupGT !key !m = if key == maxBound then Nothing else Core.atLeast (key + 1) m
+lookupGE key m = Core.atLeast key m
 
 null :: IntMap a -> Bool
 null m = Foldable.null m

@@ -77,7 +77,7 @@ assemble !base !shift candidates child = let !blank = newItems (countOnes candid
 -- | A branch with one child replaced, added or, if it is Tip, removed.
 withChild :: Int -> Int -> Int -> Items (IntMap a) -> Int -> IntMap a -> IntMap a
 withChild !base !shift !digits !children !digit child
-  | Tip <- child = assemble base shift (andInt digits (negate (bitOf digit) - 1)) (slot children . slotOf digits)
+  | Tip <- child = if not (hasDigit digits digit) then Branch base shift digits children else without
   | hasDigit digits digit =
       let !copy = copyItems children
           !replaced = writeItem copy at child
@@ -89,6 +89,15 @@ withChild !base !shift !digits !children !digit child
   where
     !at = slotOf digits digit
     !count = countOnes digits
+
+    without
+      | count == 2 = slot children (1 - at)
+      | otherwise = let !blank = newItems (count - 1) Tip in Branch base shift (digits - bitOf digit) (close 0 blank)
+
+    close !to !items
+      | to == count - 1 = items
+      | otherwise = case indexItem children (to - signMask (at - 1 - to)) of
+          Box x -> close (to + 1) $! writeItem items to x
 
     -- One loop that skips the new child's slot, since two that ended there would both be mispredicted.
     spread !from !items

@@ -84,33 +84,30 @@ firstKey, lastKey :: Int -> Int -> Int -> Int
 firstKey base shift digit = base + shiftLeft digit shift
 lastKey base shift digit = firstKey base shift (digit + 1) - 1
 
-lastPassing, firstFailing :: (Int -> Bool) -> IntMap a -> Maybe (Int, a)
-{-# INLINE lastPassing #-}
-{-# INLINE firstFailing #-}
-lastPassing test trie = go trie
+-- | The nearest entry on one side of a key, or at it. The descent remembers the nearest subtree that it has passed.
+atMost, atLeast :: Int -> IntMap a -> Maybe (Int, a)
+atMost !key trie = go Tip trie
   where
-    go (Branch base shift digits children) = scan digits
-      where
-        scan 0 = Nothing
-        scan rest
-          | test (firstKey base shift digit), found@(Just _) <- go (childOf digits children digit) = found
-          | otherwise = scan (rest - bitOf digit)
-          where
-            digit = 63 - leadingZeros rest
-    go (Leaf key x) | test key = Just (key, x)
-    go _ = Nothing
-firstFailing test trie = go trie
+    go !passed branch@(Branch base shift digits children)
+      | baseAt shift key /= base = end (if key < base then passed else branch)
+      | otherwise =
+          let !digit = digitAt shift key
+              !at = slotOf digits digit
+           in go (if at > 0 then slot children (at - 1) else passed) (childOf digits children digit)
+    go passed (Leaf k x) | k <= key = Just (k, x)
+    go passed _ = end passed
+    end subtree = greatest subtree Nothing (curry Just)
+atLeast !key trie = go Tip trie
   where
-    go (Branch base shift digits children) = scan digits
-      where
-        scan 0 = Nothing
-        scan rest
-          | not (test (lastKey base shift digit)), found@(Just _) <- go (childOf digits children digit) = found
-          | otherwise = scan (rest - bitOf digit)
-          where
-            digit = trailingZeros rest
-    go (Leaf key x) | not (test key) = Just (key, x)
-    go _ = Nothing
+    go !passed branch@(Branch base shift digits children)
+      | baseAt shift key /= base = end (if key < base then branch else passed)
+      | otherwise =
+          let !digit = digitAt shift key
+              !at = slotOf digits (digit + 1)
+           in go (if at < countOnes digits then slot children at else passed) (childOf digits children digit)
+    go passed (Leaf k x) | k >= key = Just (k, x)
+    go passed _ = end passed
+    end subtree = least subtree Nothing (curry Just)
 
 -- | The entries whose keys pass a test that holds for a prefix of all Ints, and the others.
 spanKeys :: (Int -> Bool) -> IntMap a -> (IntMap a, IntMap a)
