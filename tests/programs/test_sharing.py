@@ -203,9 +203,12 @@ main = do
 @pytest.mark.parametrize("source", ["filter (\\d -> n `rem` d == 0) [1 .. n]", "[d | d <- [1 .. n], n `rem` d == 0]"])
 def test_a_filtered_range_is_searched_once_for_a_reader_that_ghc_does_not_fuse(tmp_path, source):
     readers = ["length (zip [i ..] XS)", "length (drop i XS)", "maximumBy (comparing (`rem` i)) XS",
-               "length . dropWhile (< i) $ XS", "length (XS ++ [i])", "length (XS \\\\ [i])", "walk i XS"]
+               "length . dropWhile (< i) $ XS", "length (XS ++ [i])", "length (XS \\\\ [i])", "walk i XS",
+               "length (concatMap (\\x -> [x, i]) XS)", "length (XS >>= \\x -> [x, i])",
+               "sum (foldM (\\a x -> Just (a + x)) i XS)"]
     sums = ", ".join(f"sum [{reader.replace('XS', f'({source})')} | i <- [1 .. 200000]]" for reader in readers)
     assert times_traced(tmp_path, Main=f"""
+import Control.Monad
 import Data.List
 import Data.Ord
 import Debug.Trace

@@ -85,7 +85,6 @@ main = getContents >>= \\\\text -> print (length (concatMap describe [length tex
 """))
 
 
-@known_bug("the list fuses with its reader, which GHC's does not")
 def test_a_filtered_range_that_concat_map_reads_is_searched_once(program):
     assert_ends_soon(program("""
 main = do
