@@ -79,15 +79,15 @@ def assert_ends_soon(source):
 def test_the_search_of_a_chosen_range_that_gives_a_list_is_made_once(program):
     assert_ends_soon(program("""
 describe :: Int -> String
-describe m = unwords (map show (filter (\\\\k -> k * k `rem` 3999971 == 4) range))
+describe m = unwords (map show (filter (\\k -> k * k `rem` 3999971 == 4) range))
   where range = if odd m then [1 .. 4000000] else [1 .. 5000000 :: Int]
-main = getContents >>= \\\\text -> print (length (concatMap describe [length text .. 250000]))
+main = getContents >>= \\text -> print (length (concatMap describe [length text .. 250000]))
 """))
 
 
 def test_a_filtered_range_that_concat_map_reads_is_searched_once(program):
     assert_ends_soon(program("""
 main = do
-  n <- (\\\\text -> 5000015 + length text) <$> getContents
-  print (sum [length (concatMap (\\\\x -> [x, i]) (filter (\\\\d -> n `rem` d == 0) [1 .. n])) | i <- [1 .. 200000]])
+  n <- (\\text -> 5000015 + length text) <$> getContents
+  print (sum [length (concatMap (\\x -> [x, i]) (filter (\\d -> n `rem` d == 0) [1 .. n])) | i <- [1 .. 200000]])
 """))
