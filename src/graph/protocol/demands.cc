@@ -168,7 +168,7 @@ Time Demands::step(Time now) {
     const bool may_run_tasks = !demand->is_spark || tables_.code.has_wanted();
     has_run_tasks = has_run_tasks || may_run_tasks;
     if (!advance(id)) {
-      ready_.push_back(id);
+      ready_.push_front(id);
       break;
     }
     if (may_run_tasks && count > 1 && tables_.host.now() > now + kStepTime) break;
