@@ -27,6 +27,7 @@ constexpr size_t kObjectsPerRepeat = 32;
 constexpr size_t kMaxRecordFields = 8;
 // Each has a hold of its own, which a column of a longer list's region has not.
 constexpr size_t kMaxListedParts = 128;
+constexpr size_t kFewListedParts = 32;
 constexpr size_t kLeastListedWords = 4 * kLeastPartWords;
 
 // The same on every node.
@@ -179,12 +180,15 @@ bool Heads::is_short_list_of_parts(Value value, size_t least_words) {
   Value rest = value;
   for (; cells <= kMaxListedParts && is_cell(rest); rest = follow(rest.pointer(1))) ++cells;
   if (cells < 2 || rest != Value::nullary(0)) return false;
+  // The rows of an exchange are as many as their cells, and each region has a price.
+  const size_t part_words = std::min(4 * least_words, kLeastListedWords) *
+                            std::max<size_t>(cells * cells / (kFewListedParts * kFewListedParts), 1);
   size_t samples = 0;
   size_t large = 0;
   for (size_t cell = 1; is_cell(value); value = follow(value.pointer(1)), ++cell) {
     if (!std::has_single_bit(cell)) continue;
     ++samples;
-    large += probe(value.pointer(0), std::min(4 * least_words, kLeastListedWords)) == Verdict::Large ? 1 : 0;
+    large += probe(value.pointer(0), part_words) == Verdict::Large ? 1 : 0;
   }
   return 2 * large > samples;
 }
