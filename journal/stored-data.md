@@ -24,7 +24,7 @@ The aim was under a second, once the node has the data. `docs/data.md` has the m
 1. `push DIR`, with a Cabal file. One version for many modules needs one decision in the store that covers all their names. `Lookup.extensions` and `Lookup.folders` are ready for
    `default-extensions` and `include-dirs`; `cpp-options` and `MIN_VERSION_` for pushed packages are not.
 2. Put `put`, `--data` and deletion into the store's chaos test, and break the rules of Note [Keepers] there. So far only real processes test them.
-3. Nodes fetch data from the replicas only, and not from each other as they do code. That matters once many nodes read one file lazily.
+3. Done since: nodes fetch data from each other. See [stored data by recipe](stored-data-by-recipe.md).
 4. A proposal that never becomes a job stays a keeper, so that version's room is never freed. `prune` could decide such jobs.
 5. A revocation does not end a `put` that is under way, as it does a push.
 6. `Data.ByteString.Lazy.Char8`, and `Binary` for `Char`, `Integer`, floats and `Generic`. The lexer still refuses a NUL in a comment, and misnames a promoted constructor.

@@ -71,9 +71,11 @@ class Site : private ScratchVault, public Cluster {
 
 // One node sends nothing.
 Answer answer_of(const Program& program) {
-  Answer answer = Site(program, 1).finish();
-  EXPECT_EQ(answer.error, "");
-  return answer;
+  static std::map<std::vector<std::string>, Answer> answers;
+  const auto [found, is_new] = answers.try_emplace(program.arguments);
+  if (is_new) found->second = Site(program, 1).finish();
+  EXPECT_EQ(found->second.error, "");
+  return found->second;
 }
 
 class StoredData : public testing::TestWithParam<const char*> {
