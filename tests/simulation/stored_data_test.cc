@@ -102,7 +102,8 @@ TEST_P(StoredData, IsNeverSentAsAValue) {
 
 TEST_P(StoredData, OutlivesAReaderThatDiesWhileItReadsOrAfterwards) {
   const RepairsOnly repairs_only;
-  for (const size_t chunks : {1, 4}) {
+  // Each file has two. The sparks that a node steals may all read the same file.
+  for (const size_t chunks : {1, 2}) {
     Site site(program_, 4, chunks);
     const size_t victim = site.await_chunks(chunks);
     site.network().run_for((chunks - 1) * 100ms);
