@@ -321,8 +321,9 @@ postPairs tidy layout ticket zone write = case ticket of
 outboxAt :: Zone -> Int -> Trie -> Trie
 outboxAt source entries trie = Away entries (far (cutTo (depthOf source) trie))
 
--- | For a part of a small table.
+-- | For a part of a small table. Every target would fetch all of a light one, and a box would cost each a round trip.
 unposted :: Trie -> Trie
+unposted trie@(Leaf _ block _) | 32 * weightOf block < maxWeight (count trie) = trie
 unposted trie = cutTo (63 - leadingZeros (1 + 32 * count trie `quot` maxWeight (count trie))) trie
 
 -- | Lets a target fetch only the part that has its zone. There are at most 64, since a reference from each source to
