@@ -34,13 +34,15 @@ bool is_vast(Value root) {
   return root.header().words() * sizeof(Value) + digit_bytes(root, root.header()) > Pieces::kBytes;
 }
 
-// Whether sending it again costs less than the risk that its reader has dropped it.
+// Whether sending it again costs less than the risk that its reader has dropped it. A table sends its
+// function with each round.
 bool is_tiny(Value value) {
   constexpr size_t kMostObjects = 32;
   absl::InlinedVector<Value, 2 * kMostObjects> found{value};
   for (size_t next = 0; next < found.size(); ++next) {
     const Value object = found[next];
-    if (!object.is_evaluated() || object.kind() != Kind::Constructor || found.size() > kMostObjects)
+    if (!object.is_evaluated() || (object.kind() != Kind::Constructor && object.kind() != Kind::Function) ||
+        found.size() > kMostObjects)
       return false;
     for (const Value field : object.pointers()) {
       if (!is_leaf(follow(field))) found.push_back(follow(field));
