@@ -110,9 +110,9 @@ double Referee::loss_since_last(const Reading& run) const {
 
 void Referee::judge_copy(const Reading& run) {
   const std::optional<uint64_t> any = whim();
-  // A table's rounds repeat no work, so their gain shows without a copy.
-  const bool tables_gain =
-      run.has_owned_tables && run.work - last_.work > plain_gain(run) * (run.age - last_.age);
+  // A table's rounds repeat no work, so their gain shows without a copy. Over slow links it comes in bursts.
+  const bool tables_gain = run.has_owned_tables && run.work > run.age &&
+                           run.work - last_.work > plain_gain(run) * (run.age - last_.age);
   if (tables_gain) doubt_ = std::min(doubt_, 0.0);
   if (copy_ == Copy::kRacing) {
     const bool has_gained = !kRace.is_forced() && (tables_gain || is_far_ahead(run));

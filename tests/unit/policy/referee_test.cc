@@ -87,11 +87,12 @@ TEST_F(Judged, TheSmallFirstLevelsOfASearchStartNoCopy) {
   EXPECT_FALSE(referee_.wants_copy());
 }
 
-TEST_F(Judged, TablesThatBeginToGainEndTheCopyThoughTheyAreBehindIt) {
+TEST_F(Judged, TablesEndTheCopyOnceTheyHaveMadeUpForTheirLossButNotInABurst) {
   run_.has_owned_tables = true;
   pass(5, 0.1, 0.1);
+  pass(0.5, 8, 8);
   ASSERT_TRUE(referee_.wants_copy());
-  pass(0.1, 2.5, 2.5);
+  pass(0.2, 8, 8);
   EXPECT_FALSE(referee_.wants_copy());
 }
 
