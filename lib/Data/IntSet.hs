@@ -47,10 +47,10 @@ notMember :: Key -> IntSet -> Bool
 notMember key set = not (member key set)
 
 lookupLT, lookupGT, lookupLE, lookupGE :: Key -> IntSet -> Maybe Key
-lookupLT key set = lookupMax (keysBelow key set)
-lookupGT key set = lookupMin (keysAbove key set)
-lookupLE key set = if member key set then Just key else lookupLT key set
-lookupGE key set = lookupMin (keysFrom key set)
+lookupLT key set = lastBelow key set
+lookupGT !key !set = if key == maxBound then Nothing else firstFrom (key + 1) set
+lookupLE !key set = if key == maxBound then lookupMax set else lastBelow (key + 1) set
+lookupGE key set = firstFrom key set
 
 keysAbove :: Key -> IntSet -> IntSet
 keysAbove key !set = if key == maxBound then Empty else keysFrom (key + 1) set

@@ -402,6 +402,19 @@ lookupMax set = go set
     go s = inspect s Nothing (\base bits -> Just $! base + highestBit bits) (\_ _ right -> go right) $
       \_ keys -> Just $! index64 keys (keyCount keys - 1)
 
+-- | The nearest key on one side. The descent remembers the nearest subtree that it has passed.
+lastBelow, firstFrom :: Int -> IntSet -> Maybe Int
+lastBelow !key whole = go Empty whole
+  where
+    go !passed (Branch pivot left right) = turn key pivot passed left (\next -> turn key pivot left right (go next))
+    go passed (Packed _ keys) | !at <- rankOf key keys, at > 0 = Just $! index64 keys (at - 1)
+    go passed set = lookupMax (case set of Leaf {} | found@Leaf {} <- keysBelow key set -> found; _ -> passed)
+firstFrom !key whole = go Empty whole
+  where
+    go !passed (Branch pivot left right) = turn key pivot right passed (\next -> turn key pivot left right (go next))
+    go passed (Packed _ keys) | !at <- rankOf key keys, at < keyCount keys = Just $! index64 keys at
+    go passed set = lookupMin (case set of Leaf {} | found@Leaf {} <- keysFrom key set -> found; _ -> passed)
+
 -- | What a fold has yet to visit: a subtree, or packed keys from a position on.
 data Later = Subtree !IntSet !Later | Keys !Int !Sorted !Later | Finished
 
