@@ -291,6 +291,8 @@ template <Primitive... kQuick>
 constexpr auto make_handlers() {
   std::array<Handler, static_cast<size_t>(abi::Call::Count)> table{};
   table.fill(handle_any);
+  for (const Primitive primitive : {ArrayNew, ArrayCopy, BytesNew, BytesCopy})
+    table[static_cast<size_t>(primitive)] = handle_array;
   ((table[static_cast<size_t>(kQuick)] = handle_few<kQuick>), ...);
   return table;
 }

@@ -55,6 +55,29 @@ class FewLimbs : public testing::Test {
   std::mt19937_64 random_;
 };
 
+TEST_F(FewLimbs, ShortArraysAreMadeAsLongOnesAre) {
+  const auto contents = [](uint64_t bits) {
+    const Value value{bits};
+    std::vector words(value.object(), value.object() + value.header().words());
+    words.push_back(value.tag());
+    return words;
+  };
+  for (const uint64_t length : {0, 1, 7, 8, 257, 1023}) {
+    std::fill_n(heap_.top(), 8 * length + 16, UINT64_MAX);
+    const uint64_t item = Value::small_word(5).bits;
+    const uint64_t array = quickly(ArrayNew, length, item);
+    const uint64_t bytes = quickly(BytesNew, length);
+    EXPECT_EQ(contents(array), contents(slowly(ArrayNew, length, item)));
+    EXPECT_EQ(contents(bytes), contents(slowly(BytesNew, length)));
+    for (size_t i = 0; i < length; ++i) {
+      Value{array}.pointer(i) = Value::small_word(static_cast<int64_t>(i));
+      Value{bytes}.data()[i] = static_cast<char>(i + 1);
+    }
+    EXPECT_EQ(contents(quickly(ArrayCopy, array)), contents(array));
+    EXPECT_EQ(contents(quickly(BytesCopy, bytes)), contents(bytes));
+  }
+}
+
 // What they decline needs a running machine, and is left out.
 TEST_F(FewLimbs, AgreeWithGmp) {
   const uint64_t zero = Value::small_word(0).bits;
