@@ -251,7 +251,11 @@ Heads::Verdict Heads::probe(Value value, size_t least_words, bool is_familiar) {
       least_words = std::min(least_words, kLeastOutboxWords);
     const size_t stride = 1 + count / kSampledElements;
     for (size_t i = count; i > 0; i -= std::min(i, stride)) {
-      if (!object.pointer(i - 1).is_immediate()) pending_.push_back(object.pointer(i - 1));
+      const Value field = object.pointer(i - 1);
+      // A thunk that fills an array's unused room is one exit.
+      const bool is_filler =
+          !field.is_evaluated() && count > kSampledElements && field == object.pointer(i == 1 ? 1 : i - 2);
+      if (!field.is_immediate() && !is_filler) pending_.push_back(field);
     }
   }
   return words < least_words ? (may_be_outbox && holes > 0 ? Verdict::Lazy : Verdict::Small) : Verdict::Large;
