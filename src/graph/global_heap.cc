@@ -430,13 +430,6 @@ bool GlobalHeap::has_seals() const { return parts_->exchange.seals().has_waiting
 
 bool GlobalHeap::seal() { return parts_->exchange.seals().run(); }
 
-bool GlobalHeap::has_arrivals() const { return parts_->exchange.arrivals().has_waiting(); }
-
-void GlobalHeap::decode_ahead() {
-  parts_->exchange.arrivals().decode();
-  parts_->tables.heap.safe_point();
-}
-
 bool GlobalHeap::stream() {
   const std::scoped_lock lock(parts_->tables.outside_pause);
   parts_->exchange.stream();

@@ -103,9 +103,6 @@ class GlobalHeap {
   [[nodiscard]] bool has_seals() const;
   // Does a slice of one, and passes safe points. Returns whether stream() is due.
   bool seal();
-  // Likewise, for an evaluator without a task. See Arrivals.
-  [[nodiscard]] bool has_arrivals() const;
-  void decode_ahead();
 
   // Collections that only look for garbage take a share of the processor, not of the clock.
   void set_nodes_per_core(int64_t count);

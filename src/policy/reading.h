@@ -83,13 +83,6 @@ inline constexpr size_t kMostWatched = 4096;
 // Large results are sealed before anybody asks. See Note [Outboxes].
 inline Hint kEarlySeals{"early_seals"};
 
-// Idle evaluators decode the regions that a task is going to read. See arrivals.h.
-inline Hint kDecodingAhead{"decoding_ahead"};
-inline constexpr uint32_t kLeastPiecesAhead = 32;
-inline constexpr uint64_t kArrivalsPerSample = 16;
-inline constexpr size_t kMostArrivals = 4096;
-inline constexpr uint32_t kPiecesAheadAtOnce = 128;
-
 // A borrower keeps what so many loans of each code have brought or mentioned, for the next.
 inline constexpr size_t kCachedLoans = 4;
 

@@ -58,7 +58,6 @@ void Evaluation::on_bulk(const net::Message& message, Time now) {
     next_graph_step_ = std::min(next_graph_step_, now + kSealWatch);
     context_.crew.summon_all();
   }
-  if (global_heap_.has_arrivals()) context_.crew.on_work();
   timeline_.add(Activity::kCommunicating, now, context_.clock.read(now));
 }
 

@@ -10,7 +10,7 @@ Time Evaluation::next_work(Time now) {
   if (heap::this_evaluator() == 0 && is_streaming_) return kNever;
   if (!may_run_) return kNever;
   const Time next = scheduler_.next_work(now);
-  return machine_.heap().stock().wants_touch() || global_heap_.has_arrivals() ? now : next;
+  return machine_.heap().stock().wants_touch() ? now : next;
 }
 
 void Evaluation::convert(Time& now) {
@@ -20,8 +20,6 @@ void Evaluation::convert(Time& now) {
     if (machine_.evaluators() > 1) scheduler_.release();
     if (courier_.unfiled_letters() > 0) {
       courier_.file_letter();
-    } else if (!global_heap_.has_seals()) {
-      global_heap_.decode_ahead();
     } else if (global_heap_.seal()) {
       context_.node.wake();
     }
@@ -35,9 +33,7 @@ void Evaluation::convert(Time& now) {
 }
 
 void Evaluation::run(Time& now) {
-  if (courier_.unfiled_letters() > 0 || global_heap_.has_seals() ||
-      (may_run_ && global_heap_.has_arrivals() && scheduler_.next_work(now) > now))
-    return convert(now);
+  if (courier_.unfiled_letters() > 0 || global_heap_.has_seals()) return convert(now);
   if (heap::Stock& stock = machine_.heap().stock();
       stock.wants_touch() && scheduler_.next_work(now) > now && stock.touch())
     now = context_.clock.read(now);

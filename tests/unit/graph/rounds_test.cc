@@ -43,69 +43,16 @@ TEST(RegionsOfRounds, ABorrowerKeepsTheSharedInputAndNotThoseOfEarlierRounds) {
   EXPECT_LT(counters(heaps[0]).bytes_sent, kRounds * first_round_bytes * 3 / 4);
 }
 
-// Node 0 has been reading the results of node 1, and has just been sent some more.
-class RegionsThatArrive : public testing::Test {
- protected:
-  void read_earlier(bool reads_all) {
-    for (int round = 0; round < 2; ++round) {
-      make_results();
-      for (const heap::Handle& one : results_) {
-        ASSERT_EQ(reads_all ? sum(heaps_[0], one.get()) : probe(heaps_[0], one.get(), 0).payload(),
-                  reads_all ? 1 << kResultDepth : 1);
-      }
-    }
-    decode_ahead();
-    make_results();
+// Node 0 has been reading the results of node 1, so it is sent the next ones before it needs them.
+TEST(RegionsOfRounds, ThoseThatCameEarlyAreReadRightAfterACollectionOrAShedding) {
+  RegionHeaps heaps(2);
+  for (int round = 0; round < 4; ++round) {
+    std::vector<heap::Handle> results;
+    for (int spark = 0; spark < 8; ++spark) results.push_back(result(heaps, 1, tree(heaps[1], kResultDepth)));
+    if (round == 2) heaps[0].machine.heap().collect(true);
+    if (round == 3) heaps[0].graph.shed(/*is_overfull=*/true);
+    for (const heap::Handle& one : results) EXPECT_EQ(sum(heaps[0], one.get()), 1 << kResultDepth);
   }
-  void decode_ahead() {
-    while (heaps_[0].graph.has_arrivals()) heaps_[0].graph.decode_ahead();
-  }
-  void expect_right_sums() {
-    for (const heap::Handle& one : results_) EXPECT_EQ(sum(heaps_[0], one.get()), 1 << kResultDepth);
-  }
-
-  RegionHeaps heaps_{2};
-
- private:
-  void make_results() {
-    results_.clear();
-    for (int spark = 0; spark < 8; ++spark)
-      results_.push_back(result(heaps_, 1, tree(heaps_[1], kResultDepth)));
-  }
-
-  std::vector<heap::Handle> results_;
-};
-
-TEST_F(RegionsThatArrive, AreDecodedAheadOfAReaderOfAll) {
-  read_earlier(/*reads_all=*/true);
-  const size_t before = heaps_[0].machine.heap().old_bytes();
-  decode_ahead();
-  EXPECT_GT(heaps_[0].machine.heap().old_bytes(), before + (4 * 24 << kResultDepth));
-  expect_right_sums();
-}
-
-TEST_F(RegionsThatArrive, AreLeftAsBytesForAReaderOfLittle) {
-  read_earlier(/*reads_all=*/false);
-  EXPECT_FALSE(heaps_[0].graph.has_arrivals());
-}
-
-TEST_F(RegionsThatArrive, AreReadRightIfACollectionFreesWhatWasDecodedAhead) {
-  read_earlier(/*reads_all=*/true);
-  ASSERT_TRUE(heaps_[0].graph.has_arrivals());
-  while (heaps_[0].graph.has_arrivals()) {
-    heaps_[0].graph.decode_ahead();
-    heaps_[0].machine.heap().collect(true);
-  }
-  expect_right_sums();
-}
-
-TEST_F(RegionsThatArrive, AreReadRightIfTheirReaderHasShedThemMeanwhile) {
-  read_earlier(/*reads_all=*/true);
-  ASSERT_TRUE(heaps_[0].graph.has_arrivals());
-  heaps_[0].graph.decode_ahead();
-  heaps_[0].graph.shed(/*is_overfull=*/true);
-  decode_ahead();
-  expect_right_sums();
 }
 
 }  // namespace

@@ -36,7 +36,6 @@ class alignas(heap::kCacheLineBytes) Decoder {
   // The small pieces that the last call decoded on its way, and its leads.
   [[nodiscard]] std::span<const Decoded> others() const { return others_; }
   [[nodiscard]] std::span<const Lead> leads() const { return leads_; }
-  [[nodiscard]] bool has_made_references() const { return !nodes_.empty(); }
   // A step of a collection.
   void sweep(const heap::Collector& collector);
 

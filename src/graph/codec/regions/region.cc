@@ -79,7 +79,6 @@ PieceRange Region::check_and_take(uint32_t first, PieceBlock block) {
 uint32_t Region::take(uint32_t first, PieceBlock block) {
   for (const char8_t* at = block.begin(); at < block.end();
        at += sizeof(piece::Prefix) + piece::prefix_at(at).length) {
-    if (slots_[first].bytes.load(std::memory_order_relaxed) == nullptr) ++pieces_here_;
     slots_[first++].bytes.store(at, std::memory_order_release);
   }
   count(block.capacity());
@@ -89,7 +88,6 @@ uint32_t Region::take(uint32_t first, PieceBlock block) {
 
 void Region::drop_bytes() {
   if (blocks_.empty()) return;
-  pieces_here_ = 0;
   for (Slot& slot : slots_) slot.bytes.store(nullptr, std::memory_order_relaxed);
   for (const PieceBlock& block : std::exchange(blocks_, {})) count(0 - block.capacity());
 }

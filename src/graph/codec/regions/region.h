@@ -155,7 +155,6 @@ class Region {
   // one long piece comes in parts. Throws Error if they are no pieces, or not its own.
   PieceRange add(uint32_t first, uint64_t total_bytes, uint64_t offset_bytes, std::string_view bytes);
   void drop_bytes();
-  [[nodiscard]] bool is_whole() const { return pieces_here_ == manifest_.pieces; }
 
   // Starts at the piece's prefix. Null unless it is here.
   [[nodiscard]] const char8_t* bytes_of(uint32_t piece) const {
@@ -187,9 +186,8 @@ class Region {
   bool is_self_contained = false;    // Decoding it here needs no route, whatever is lost.
   StandIns stand_ins;                // What an outbox's mentions of other regions stood for, to make it so.
   std::atomic<bool> is_due = false;  // A task has been woken to decode it, so its bytes are not dropped.
-  std::atomic<bool> is_rooted = false;         // This node has had a reference to its root, or soon will.
-  std::atomic<bool> is_rest = false;           // The seal of another region has left it over.
-  std::atomic<bool> is_decoded_ahead = false;  // See Arrivals.
+  std::atomic<bool> is_rooted = false;  // This node has had a reference to its root, or soon will.
+  std::atomic<bool> is_rest = false;    // The seal of another region has left it over.
   std::atomic<bool> is_cut_off = false;
   std::atomic<bool> is_declined =
       false;  // It turned out lazy, a graph or too large, so its root is just an exit.
@@ -217,7 +215,6 @@ class Region {
   std::atomic<Value> root_;
   Manifest manifest_;
   std::vector<Slot> slots_;
-  uint32_t pieces_here_ = 0;
   std::vector<PieceBlock> blocks_;
   std::optional<PieceBlock> unfinished_;
   uint32_t unfinished_piece_ = 0;

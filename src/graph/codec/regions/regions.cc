@@ -42,8 +42,6 @@ std::optional<Value> own_exit(const Region& region, uint32_t number) {
 void note_reading(Family& family, const Reference& reference, uint64_t bytes) {
   Region& region = reference.region();
   const bool is_root = reference.piece == piece::kRoot;
-  if (!region.is_decoded_ahead) family.sample_read_bytes.fetch_add(bytes, std::memory_order_relaxed);
-  if (region.is_decoded_ahead) bytes = is_root ? region.manifest().bytes : 0;
   family.read_bytes.fetch_add(bytes, std::memory_order_relaxed);
   if (!reference.is_column && !(is_root && region.label.column != kNoColumn)) return;
   ++family.readings_of(region.column_of(reference.piece));
@@ -136,21 +134,6 @@ std::optional<Value> Regions::decode(Value remote, const Reference& reference) {
   if (is_root && object == value && value.is_evaluated() && !value.is_immediate() && !region.is_own())
     tables_.heap.write(reference.card.pointer(Card::kRoute), route_of(reference));
   return object;
-}
-
-bool Regions::decode_ahead(Region& region, uint32_t piece) {
-  if (region.bytes_of(piece) == nullptr || is_long(region.bytes_of(piece))) return false;
-  if (!region.object(piece).is_immediate()) return true;
-  Decoder& decoder = *decoders_[heap::this_evaluator()];
-  try {
-    const Value value = decoder.decode({.card = region.card, .piece = piece}, /*is_lasting=*/true);
-    if (!decoder.has_made_references()) keep({&region, piece}, value);
-    return !decoder.has_made_references();
-  } catch (const heap::OutOfMemory&) {
-    throw;
-  } catch (const Error&) {
-    return false;  // Its reader will find the same damage, and repair it.
-  }
 }
 
 Value Regions::keep(Origin origin, Value value) {

@@ -70,8 +70,6 @@ class Regions final : public Component, public machine::Opener {
 
   // Decodes a reference's piece, if that is here.
   bool open(Value remote) override;
-  // For no reference. Returns false, and keeps nothing, unless all that the piece mentions has been decoded.
-  bool decode_ahead(Region& region, uint32_t piece);
   // Gives a region's name to an evaluated object that can have an origin. Gives nothing if memory is short,
   // or if the last seals of its family were declined.
   Origin declare(Value object, uint32_t family, uint64_t estimate_bytes, uint32_t column = kNoColumn,

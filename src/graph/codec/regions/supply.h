@@ -62,9 +62,6 @@ struct Family {
   uint64_t earning_bytes = 0;                          // Of worth_bytes(), so many have earned.
   std::array<std::atomic<uint32_t>, 1024> readings{};  // Of columns, by the low bits of the index.
   std::atomic<uint64_t> all_readings = 0;
-  uint64_t arrivals = 0;                        // These three are for Arrivals.
-  uint64_t sample_bytes = 0;                    // That have come whole, and were not decoded ahead.
-  std::atomic<uint64_t> sample_read_bytes = 0;  // Of those.
   int64_t credit_bytes = 0;
   uint64_t waits = 0;
   Place last;

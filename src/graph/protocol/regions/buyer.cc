@@ -574,7 +574,6 @@ void Buyer::on_pieces(ByteReader& in, PeerId from, Address address) {
     region->supply.is_asked[index] = false;
   }
   expect(*region, -answers);
-  if (answers > 0 && region->is_whole()) arrivals_.add(*region);
 }
 
 // What was on its way is asked for again by whoever still wants it.

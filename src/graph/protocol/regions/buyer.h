@@ -15,7 +15,6 @@
 #include <cstdint>
 #include <vector>
 
-#include "graph/codec/regions/arrivals.h"
 #include "graph/codec/regions/regions.h"
 #include "graph/names/tables.h"
 #include "graph/protocol/regions/protocol.h"
@@ -24,8 +23,8 @@ namespace lazuli::graph {
 
 class Buyer {
  public:
-  Buyer(Tables& tables, Regions& regions, RegionPost& post, Arrivals& arrivals)
-      : tables_(tables), regions_(regions), post_(post), arrivals_(arrivals) {}
+  Buyer(Tables& tables, Regions& regions, RegionPost& post)
+      : tables_(tables), regions_(regions), post_(post) {}
 
   // These two need a pause.
 
@@ -104,7 +103,6 @@ class Buyer {
   Tables& tables_;
   Regions& regions_;
   RegionPost& post_;
-  Arrivals& arrivals_;
   std::vector<Wait> waits_;
   std::vector<Exit> exits_;
   std::vector<Address> relayed_;  // Regions for which a relay may have been asked.

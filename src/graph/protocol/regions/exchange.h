@@ -1,7 +1,6 @@
 // Both sides of the protocol of regions, as the global heap drives them. See protocol.h.
 //
-// Thread safety: it is the loop's, but for seals() and arrivals(). Only step() and Buyer::want() need a
-// pause.
+// Thread safety: it is the loop's, but for seals(). Only step() and Buyer::want() need a pause.
 #pragma once
 
 #include <string_view>
@@ -31,7 +30,6 @@ class RegionExchange final : public Component {
   }
 
   Seals& seals() { return seals_; }
-  Arrivals& arrivals() { return arrivals_; }
   Buyer& buyer() { return buyer_; }
 
   void on_peer_lost(PeerId peer) override;
@@ -43,8 +41,7 @@ class RegionExchange final : public Component {
   Regions& regions_;
   RegionPost post_{tables_.links, tables_.host, regions_.sizes().message_bytes};
   Seals seals_{regions_, tables_.counters};
-  Arrivals arrivals_{regions_};
-  Buyer buyer_{tables_, regions_, post_, arrivals_};
+  Buyer buyer_{tables_, regions_, post_};
   RegionServer server_{tables_, regions_, post_, buyer_, seals_};
 };
 
