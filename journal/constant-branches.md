@@ -22,4 +22,7 @@ Copying a consumer into each branch turned the join point into a loop for each, 
 ## Filtered ranges
 
 I timed 40 readers of `filter p [1 .. n]` in a loop that changes only their other argument. GHC searched once for 22 that Lazuli searched in each turn, such as `drop`, `span`, the second list of a `zip`, and `maximumBy`.
-A list that skips items now floats if its reader does not fuse, or is one of those. It is then kept whole, as under GHC. So it must make no item that could be large: the first version kept 60 rows of 100,000 numbers. `concatMap` and `foldM` are left: I did not find when GHC fuses them, and a wrong guess keeps a long list.
+A list that skips items now floats if its reader does not fuse, or is one of those. It is then kept whole, as under GHC. So it must make no item that could be large: the first version kept 60 rows of 100,000 numbers. `concatMap` and `foldM` were left at first, since a wrong guess keeps a long list.
+
+I later timed 16 forms of those two. GHC searched once for `foldM` in all four monads that I tried, and for `concatMap` only if `length` read the result. Lazuli now agrees on all 16 (0ff274c7). The test of that known bug had
+failed only because its program did not parse.

@@ -87,6 +87,21 @@ With edens, a nursery's size no longer decides what fits the cache, and only giv
 That gains 9% in the mean, and the last two rows nothing more. It costs up to 70 MB more for each thread, within the same sixteenth of the limit. Two rules came after that timing: a nursery passes 16 MiB
 only while a tenth of it survives, and the edens may then hold eight nurseries' worth between collections.
 
+## A loop for evacuations
+
+Evacuating took 2 to 13% of the processor time of `bench/blind-4` on 32 threads, at about 25 ns an object. The collector's general loop runs about 130 instructions for each, to avoid branches. These are its samples on one thread with `+edens`, stops
+included, over those of the general loop. The builds ran at once on one core of a crowded machine.
+
+| Loop | pareto | motifs | restack | zaremba |
+| --- | --- | --- | --- | --- |
+| The general one, with prefetches ahead of both objects | 0.80 | 1.03 | 1.09 | 0.93 |
+| That, with a branch for each field | 0.80 | 0.86 | 0.89 | 0.93 |
+| One of its own, without branches or prefetches | 0.90 | 0.84 | 0.89 | 0.97 |
+| That, with prefetches | 0.83 | 0.82 | 0.82 | 0.80 |
+| **That, with a branch for each field** (21adf83c) | 0.70 | 0.57 | 0.71 | 0.80 |
+
+I expected the count of instructions to matter most. But a third of the time is the wait for an object's header, and a predicted branch lets the next wait begin sooner. It gains about 2% of all the time.
+
 ## Where it meets other mechanisms
 
 | With | What happens | Test |
