@@ -168,7 +168,7 @@ TEST(Shares, ThoseOfADeadNodeAreRepaired) {
 
 // A round takes a few round trips' worth of work, and a dozen round trips if it is spread.
 TEST(Scheduling, ShortRoundsLoseLittleByTryingToSpread) {
-  const Program program = workload("relay", {"16", "400", "200"});
+  const Program program = workload("relay", {"16", "300", "300"});
   const Duration alone = Trial(program, 1).finish();
   Trial trial(program, 8);
   aim_above("gain on 8 nodes", gain(alone, trial.finish()), 0.9);
