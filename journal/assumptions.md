@@ -33,7 +33,7 @@ The last but one was found by accident, when a trial of something else gave a wr
 
 | Of | The belief | How it was checked |
 | --- | --- | --- |
-| SQLite | With `synchronous = FULL`, a commit in WAL mode outlives a loss of power | The page on pragmas; the [losses of power](../docs/promises.md#results) on separate machines |
+| SQLite | With `synchronous = FULL`, a commit in WAL mode outlives a loss of power | The page on pragmas; the [losses of power](../docs/promises.md) on separate machines |
 | SQLite | A checkpoint syncs the log first, so one at the start secures a commit that a killed process left unsynced | The page on WAL |
 | SQLite | An empty blob reads as a null pointer | The page on columns |
 | SQLite | Other damage to the header is noticed, or harmless | A bit flipped in each of bytes 16 to 99: the replica merged, except that bytes 60 to 63 hold the format's version, and it then refuses to start |

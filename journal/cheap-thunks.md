@@ -5,7 +5,7 @@
 **Problem.** Sparks that filled a shared lazy trie or table ran slower on eight nodes than on one, and an endless memo trie never ended.
 Each entry was a wait, or else the home expanded the structure ahead of its readers, into millions of placeholders.
 
-**Decision.** Cheap thunks travel as data, by sampled cost. [The manual](../docs/thunks.md) has the rules.
+**Decision.** Cheap thunks travel as data, by sampled cost. [The manual](../docs/runtime.md#thunks) has the rules.
 
 ## What each part gained by itself
 

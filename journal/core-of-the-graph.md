@@ -1,6 +1,6 @@
 # The parts of the global heap
 
-**Status:** in use. [The manual](../docs/global-heap.md#the-code) has the layout.
+**Status:** in use. [The manual](../docs/runtime.md#the-global-heap) has the layout.
 
 **Problem.** One struct showed 19 components to 45 files, so every part could reach every other. Nine kinds of `Remote` were numbered in seven files, and one number was defined twice.
 A death, a full node and a snapshot each went through a list that was kept by hand. Five bugs had been a restore that forgot a side table.

@@ -1,6 +1,6 @@
 # Edens: a private space for each thread
 
-**Status:** in use. [The manual](../docs/collector.md#edens) has the present rules.
+**Status:** in use. [The manual](../docs/runtime.md#the-collector) has the present rules.
 
 **Problem.** On unseen programs 32 threads had only 3 to 5 times the speed of four, and one program was faster as eight nodes than as one heap.
 

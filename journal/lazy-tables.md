@@ -3,7 +3,7 @@
 **Status:** in use. The manual has the present details.
 
 **Problem.** With [write-once tables](write-once-tables.md), little was repeated, but four programs were still far slower on eight nodes than on one: `chartparse`, `elimtree`,
-`probing`, and `carmichael` in some runs. [The manual](../docs/thunks.md) has the rules and the present times.
+`probing`, and `carmichael` in some runs. [The manual](../docs/runtime.md#thunks) has the rules and the present times.
 
 ## What each change gained
 

@@ -41,7 +41,7 @@ collection after each interruption report a standstill, though eight were cut of
 Seed 1067573 of that build, which once made a repair without a fault, does not repeat, and nor do 3,000 more of its program. Seeds share a process, so
 the namer's stray write could be the cause. That is a guess.
 
-A job that stands still now [says what it waits for](../docs/repair.md#a-job-that-stands-still). The probes that look for cycles already end at the
+A job that stands still now [says what it waits for](../docs/runtime.md#repair). The probes that look for cycles already end at the
 culprit, so this needed no message.
 
 ## Stricter checks

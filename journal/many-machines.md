@@ -2,7 +2,7 @@
 
 **Status:** in use. The manual has the present details.
 
-[The manual](../docs/scaling.md) has the figures.
+[The manual](../docs/performance.md) has the figures.
 
 ## A job's start and end grew with the cluster
 

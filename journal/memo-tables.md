@@ -20,7 +20,7 @@ guess keys from closures. With `memoFix` the program says what the key is. [The 
 
 ## Figures
 
-[The manual](../docs/memo.md#figures) has the times. Both programs are no slower on one node than their tries. **The aim of six times on eight nodes is missed**: `kalah` has 3.9 and `ones` 5.6.
+[The manual](../docs/performance.md) has the times. Both programs are no slower on one node than their tries. **The aim of six times on eight nodes is missed**: `kalah` has 3.9 and `ones` 5.6.
 Repetition is not the cause there, at 2.6% and 0.3%. Each node files all entries and touches the memory of a whole table, which does not shrink with more nodes, and an entry of `kalah` takes only 2 µs.
 With four threads a node, `kalah` repeats 19%, and meets the bound of 128 MB/s. Under `predict`, 512 MB/s took it from 5.6 to 4.5 million entries. The bound stays until more than one thread files letters.
 

@@ -12,7 +12,7 @@ Testers, who were models, saw them twice and kept no logs. Both workloads were r
 | The same, also on smaller nodes, and with `levels 12` | 660646a9 and later | 29, of 6 to 43 s | 0 | |
 | The same, with every shard ranked as awaited, as it was at 80d3484f | 87d99315 | 10, of 5 to 87 s | 0 | |
 
-The first is no bug: it is the relief of a [straggler](../docs/scheduling.md#stragglers). The tester's job on 200 nodes was probably the same.
+The first is no bug: it is the relief of a [straggler](../docs/runtime.md#scheduling). The tester's job on 200 nodes was probably the same.
 
 The second was a bug of the released build, and no longer shows. The last row is to rule out that shorter runs merely hide it. Which fix ended it was not found. Those to
 [the census](bugs/repair/revived-during-a-census.md) came in between, and fit the signs.

@@ -2,7 +2,7 @@
 
 **Status:** a record of findings, from the commits that it names or from its time.
 
-[The manual](../docs/scaling.md) has the present figures. The sections up to "The speed of a node alone" are from many
+[The manual](../docs/performance.md) has the present figures. The sections up to "The speed of a node alone" are from many
 processes on one shared 32-core machine, mostly single runs. [Many machines](many-machines.md) has what came after.
 
 We expected trouble in the job's tree, code distribution or membership. The first run of 1,000 nodes found none there:

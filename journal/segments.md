@@ -6,7 +6,7 @@
 `kdtree` 29,000, for data that the link carries in a fraction of a second. The source packed everything again for each reader. Each earlier
 remedy recognised one shape: tangles, their images, whole results, a credit for probes, eager neighbours.
 
-**Decision.** Waits buy segments. [The manual](../docs/global-heap.md#segments) has the rules. The five remedies went in 4e38d80.
+**Decision.** Waits buy segments. [The manual](../docs/runtime.md#the-global-heap) has the rules. The five remedies went in 4e38d80.
 
 Unless stated, figures are single runs at size `medium` on eight local nodes of one thread. The machine was shared and busy, so they are
 counts, and times only where those differ severalfold.

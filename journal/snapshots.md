@@ -3,7 +3,7 @@
 **Status:** in use. The manual has the present details.
 
 [Kept work](kept-work.md) named finished sparks and looked them up after a loss. It needed two keepers, lineage and kept tables, and still gave
-nothing to a `main` without sparks, to `minimise`, or to a job whose nodes all went with their disks. [The manual](../docs/snapshots.md) has the design that replaced it.
+nothing to a `main` without sparks, to `minimise`, or to a job whose nodes all went with their disks. [The manual](../docs/failures.md) has the design that replaced it.
 
 ## The comparison that decided it
 

@@ -2,7 +2,7 @@
 
 **Status:** a record of findings, from the commits that it names or from its time.
 
-[Scaling](../docs/scaling.md) and [performance](../docs/performance.md) give the present figures. This keeps older ones, and names their builds.
+[Scaling](../docs/performance.md) and [performance](../docs/performance.md) give the present figures. This keeps older ones, and names their builds.
 Those two pages at 684b139c have the row of every program.
 
 | Figures | Build |
@@ -182,7 +182,7 @@ running, so a peer is told at its next message. A machine that stays silent is n
 | `bigheap 2000000000 20 1 30` | 75.8 s | 73.9 s | 45 s | None | 40% | 1,841 | 0 |
 
 `bigheap` has idle cores for its repairs, and its time depends most on which nodes are slow. Losing the root
-sends the job back to a [snapshot](../docs/snapshots.md):
+sends the job back to a [snapshot](../docs/failures.md):
 
 | Job | Power lost by | Without | With |
 | --- | --- | --- | --- |

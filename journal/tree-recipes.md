@@ -6,7 +6,7 @@
 2.4 million thunks, and `extensions` 3.3 million. The first loan leaves 10 to 50 ms after the first spark. By then the home has grown the top of the
 tree, and it grows more between any two fetches, so its readers chase it for the whole job.
 
-**Decision.** Send the thunk that the tree grew from. [The manual](../docs/thunks.md) has the rules.
+**Decision.** Send the thunk that the tree grew from. [The manual](../docs/runtime.md#thunks) has the rules.
 
 | Option | Verdict |
 | --- | --- |

@@ -132,7 +132,7 @@ The best run is 3.4 times its limit on 32 machines and 2.3 on 8. The last machin
 What do silent losses of power cost a skewed tree and a table, while users run short jobs? On one machine a killed node's sockets close at once, and a restore crosses no real link.
 Two clusters of eight machines with two cores each will do.
 
-[The manual](../docs/scaling.md#power-loss) has the figures. Every one of 17 and 19 deaths sent its job back to a snapshot. That cost the tree 2.9 s a death, of which 1.6 s is the time until a silent machine is suspected: the others work on, and going back discards that.
+[The manual](../docs/performance.md#lost-machines) has the figures. Every one of 17 and 19 deaths sent its job back to a snapshot. That cost the tree 2.9 s a death, of which 1.6 s is the time until a silent machine is suspected: the others work on, and going back discards that.
 It cost the table 6.5 s. The limit is the missing machine's share, about 0.4 s a death.
 
 ## The sixth question

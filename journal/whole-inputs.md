@@ -7,7 +7,7 @@ reached 1.1 to 2.6 times the speed of one. Each reader bought the structure in [
 from the next reader's, so the source sealed much of it again, and nothing overlapped: the source was idle while a reader unpacked. `syndrome` at
 `large` took 1.3 s to spread 3.5 million objects that are sealed in 0.3 s.
 
-**Decision.** Once its tasks wait more often than one look-up takes, a reader asks for all that they reach. [The manual](../docs/global-heap.md#a-shared-input-goes-whole) has the rules.
+**Decision.** Once its tasks wait more often than one look-up takes, a reader asks for all that they reach. [The manual](../docs/runtime.md#the-global-heap) has the rules.
 
 The machine was busy throughout, and the virtual machines' speed varied by a factor of two from minute to minute. So most steps were judged by
 counts, and by the time from the first loan until the data was everywhere.

@@ -7,7 +7,7 @@ processor time on eight nodes of four threads, and 18 s on one. There were three
 their holds, those of lazy arrays were flooded by index, and findings went through the root, for codes of 8 µs or more. None could carry a value that pointed into another entry.
 
 **Decision.** One table, of which each node has a copy. Nodes push entries straight to each other, and an evaluator looks a thunk up as it enters it.
-[The manual](../docs/thunks.md#the-write-once-table) has the rules. The table, its letters and its values know nothing of thunks, so that `Control.Parallel.Memo` can use them.
+[The manual](../docs/runtime.md#thunks) has the rules. The table, its letters and its values know nothing of thunks, so that `Control.Parallel.Memo` can use them.
 
 | Option | Verdict |
 | --- | --- |

@@ -9,7 +9,7 @@ from harness import EXAMPLES, LAZULI, REPOSITORY, TIMEOUT_SECONDS, Lazuli
 
 
 @pytest.mark.parametrize("page", ["docs/tutorial.md", "docs/operations.md", "docs/tables.md", "docs/data.md",
-                                  "docs/files.md", "docs/kernels.md", "docs/sweeps.md", "docs/pipelines.md"])
+                                  "docs/kernels.md", "docs/sweeps.md"])
 def test_page(page, tmp_path):
     script = "".join(re.findall(r"^```sh\n(.*?)^```", (REPOSITORY / page).read_text(), re.S | re.M))
     expected = re.findall(r"^#> (.*)", script, re.M)

@@ -13,6 +13,6 @@ So did three runs from those snapshots, and the job started from `main`. On real
 If the newer is damaged, or its runs fail twice, the job goes back further than it did. In 200 simulated seeds with one kill, 69 of 1,430 snapshots became doubtful by this. In 200 without a fault, none of 704 did.
 
 **Not covered.** By reading: an unfinished spark that its lender begins again, and a repair that has ended, leave the snapshots closed. If the job then needs more memory than it would have, it can still start from `main`,
-as [the manual says](../../../docs/repair.md#limits).
+as [the manual says](../../../docs/runtime.md#repair).
 
 **Test.** `Closure.ARepairThatDoesNotFitCostsNoStartFromMain`.
