@@ -13,6 +13,13 @@ endif()
 # The headers that the build writes, which clang-tidy needs.
 add_custom_target(generated_headers)
 
+# Shortens the builds with sanitizers. The plain build does without, so that it notices a missing include.
+function(lazuli_precompile target)
+  if(LAZULI_SANITIZE)
+    target_precompile_headers(${target} PRIVATE $<$<COMPILE_LANGUAGE:CXX>:${PROJECT_SOURCE_DIR}/cmake/precompiled.h> ${ARGN})
+  endif()
+endfunction()
+
 # lazuli_component(NAME [LIBRARY...]) builds the current folder as the library lazuli_NAME, and
 # tests/unit/NAME as the test program NAME_test. Files named *main.cc are left to their own executables.
 function(lazuli_component name)
@@ -21,6 +28,7 @@ function(lazuli_component name)
   add_library(lazuli_${name} STATIC ${sources})
   target_include_directories(lazuli_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(lazuli_${name} PUBLIC ${ARGN})
+  lazuli_precompile(lazuli_${name})
 
   file(GLOB protos CONFIGURE_DEPENDS *.proto)
   if(protos)
@@ -46,6 +54,7 @@ function(lazuli_component name)
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_compile_definitions(${name}_test PRIVATE LAZULI_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
     target_link_libraries(${name}_test PRIVATE lazuli_${name} GTest::gmock GTest::gtest_main)
+    lazuli_precompile(${name}_test <gmock/gmock.h>)
     lazuli_unit_test(${name})
   endif()
 endfunction()
