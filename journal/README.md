@@ -3,6 +3,7 @@
 One entry for each design decision: the problem, the options with their numbers, and what went wrong. An entry's figures
 are from the time of that decision; [the manual](../README.md#manual) has the present ones. "The starting design" is the
 plan that was written before the code, and is not in the repository. `git show HASH` recovers a design that lost.
+These cited commits are no longer in the repository: 070e5a6b, 09292ce0, 0add28ab, 2e24dec5, 3511a70c, 3c0b9abc, 4322cfac, 454cc2a3, 7fe461db, 9b6d3202, c7edb971, e4254f5d, e92961fa, e9e9e76a, ec7339ec, f7282a91 and fa4816ab.
 
 | Entry | Decision |
 | --- | --- |
@@ -44,6 +45,7 @@ plan that was written before the code, and is not in the repository. `git show H
 | [Scaling](scaling.md) | What stopped 1,000 nodes on one machine: where sparks run, and kept work |
 | [Many machines](many-machines.md) | A roster that is not sent, and what 16, 64 and 300 machines showed |
 | [Timings](timings.md) | The builds behind the figures of the manual, earlier figures, and how measuring misled |
+| [Earlier figures](earlier-figures.md) | What the manual gave at 0.8.0, with each method |
 | [Store](store.md) | Ranked records without a leader, on disks that may come back old or empty |
 | [Fair share](fair-share.md) | Credit on each node, roots that go round, one session for the nodes, and shares of the disks |
 | [Long operations](long-operations.md) | One operation on huge numbers runs in a forked process |

@@ -2,8 +2,7 @@
 
 **Status:** a record of findings, from the commits that it names or from its time.
 
-[Scaling](../docs/performance.md) and [performance](../docs/performance.md) give the present figures. This keeps older ones, and names their builds.
-Those two pages at 684b139c have the row of every program.
+[The manual](../docs/performance.md) gives the present figures, and [another entry](earlier-figures.md) those of 0.8.0. This keeps older ones, and names their builds.
 
 | Figures | Build |
 | --- | --- |

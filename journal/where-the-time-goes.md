@@ -132,7 +132,7 @@ The best run is 3.4 times its limit on 32 machines and 2.3 on 8. The last machin
 What do silent losses of power cost a skewed tree and a table, while users run short jobs? On one machine a killed node's sockets close at once, and a restore crosses no real link.
 Two clusters of eight machines with two cores each will do.
 
-[The manual](../docs/performance.md#lost-machines) has the figures. Every one of 17 and 19 deaths sent its job back to a snapshot. That cost the tree 2.9 s a death, of which 1.6 s is the time until a silent machine is suspected: the others work on, and going back discards that.
+[Another entry](earlier-figures.md#power-loss) has the figures. Every one of 17 and 19 deaths sent its job back to a snapshot. That cost the tree 2.9 s a death, of which 1.6 s is the time until a silent machine is suspected: the others work on, and going back discards that.
 It cost the table 6.5 s. The limit is the missing machine's share, about 0.4 s a death.
 
 ## The sixth question
@@ -149,3 +149,9 @@ No. These are single runs of `Uneven.hs 30 18 1 30`, each stopped before its end
 | After three fixes, with | 4.8 | 20% | 9% | 30 s of 135 | Not found |
 
 On one machine gifts had gained a third. [They are now off](gifts.md) between nodes that have parts of their own.
+
+## The last questions
+
+1. What does a blind set gain on eight separate machines over one? On one machine the nodes share memory bandwidth, and their links cost no cores. That takes eight machines of four cores, and one for the replicas.
+2. What do silent losses of power cost now, for the fifth question's two jobs, on the same sizes of cluster?
+3. Do the changes to tables mend their efficiency from 8 machines to 32, and is the answer of the brief's own heap right? Both need 32 machines of 8 cores, for a few minutes.
