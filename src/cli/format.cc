@@ -109,7 +109,7 @@ std::string progress_of(const store::JobStatus& status) {
       return "queued, until it has the result of job " +
              Hash::from_bytes(progress.awaited_job()).hex().substr(0, kShortIdDigits);
     if (progress.awaits_nodes()) return "queued, out of memory until the nodes that are away return";
-    if (progress.jobs_ahead() == 0) return "queued, until a node has room";
+    if (progress.jobs_ahead() == 0) return "queued, until a node joins or has room";
     return fmt::format("queued, behind {} of yours", count_of(progress.jobs_ahead(), "job"));
   }
   std::string text = count_of(progress.nodes_working(), "node") + " at work";
@@ -290,6 +290,7 @@ Table counters_table(const store::JobStatus& status) {
     rows.push_back({"data", feed.name() + "=" + source_text(feed)});
   const Json stats = stats_json(status.stats());
   for (const auto& [name, value] : stats.items()) {
+    if (value == 0 && status.stats().more().contains(name)) continue;
     if (!status.has_rows() || name == "compile_seconds" || name == "cpu_seconds")
       rows.push_back({name, format_counter(name, value)});
   }

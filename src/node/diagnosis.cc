@@ -34,6 +34,8 @@ std::string chief_function(std::string_view lead, const Seconds& profile,
   by_name.erase("");
   if (by_name.empty()) return "";
   const auto chief = std::ranges::max_element(by_name, {}, [](const auto& entry) { return entry.second; });
+  // A program cannot change the library's inner modules.
+  if (chief->first.starts_with("Lazuli.")) return "";
   // A function that is called once is usually part of its caller, and `main` seldom does the work itself.
   return fmt::format("{} `{}`{}", lead, chief->first,
                      chief->first.ends_with(".main") ? " or a function inlined there" : "");

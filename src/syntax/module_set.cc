@@ -158,7 +158,9 @@ void ModuleSet::load(Module& module) {
     import.module = find(import, module.file->is_library());
     if (import.module == nullptr) {
       refuse_if_unsupported_module(import.module_name.text(), import.position);
-      fail(import.position, "cannot find the module `{}`, among the program's or in the library",
+      fail(import.position,
+           "cannot find the module `{}`, among the program's or in the library; give its package's source "
+           "with -i, or push it",
            import.module_name);
     }
     std::string cycle;

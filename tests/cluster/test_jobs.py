@@ -75,6 +75,7 @@ def test_status_and_jobs_describe_a_saved_job(cluster):
     assert COUNTERS <= set(status["stats"]) and status["stats"]["sparks_created"] > 0
     assert job in [listed["id"] for listed in json.loads(cluster.ok("jobs", "--json"))]
     assert job[:16] in cluster.ok("jobs") and "saved" in cluster.ok("status", job)
+    assert "restarts" in cluster.ok("status", job) and "table_" not in cluster.ok("status", job)
     assert json.loads(cluster.ok("trace", job))["traceEvents"]
     cluster.ok("delete", job)
     cluster.fails(1, "result", job)
