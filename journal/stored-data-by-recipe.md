@@ -50,7 +50,7 @@ purpose is clusters of many machines, and none was tried. In the simulator, each
 | --- | --- |
 | A death | No other node is needed. A request for a chunk goes to the store if the parent is lost, or silent for 2 s |
 | A repair | One that asks for the string itself is sent it, since only an evaluated answer will do |
-| A snapshot | It saves the strings and thunks as plain objects. After a restore the strings are not recognised, and are sent as before |
+| A snapshot | It saves the strings and thunks as plain objects, and lists the strings' recipes. We first left that list out, as costing only time. But each node then kept a copy from every other, and a job of 8 s was unfinished after 90 |
 | A full node | It turns its copies back into thunks. The node whose `main` read the file forgets the recipe when it first spills, so that the string can be spilled, and sends it from then on |
 | A node too small for the file | The job starts again without its sparks, as before |
 | A damaged, evicted or changed chunk | Each is checked as it is read or received, and comes from the parent or the store instead. The string is a copy, so later damage cannot reach it |
@@ -75,6 +75,6 @@ each would have to choose between two sizes. `Heap::substitute` also copies the 
 
 ## What to do next
 
-1. Save the recipes in a snapshot in place of the strings. Parts would shrink, and restored jobs would send nothing.
+1. Save the recipes in a snapshot in place of the strings. Parts would shrink.
 2. Let `main`'s own copy be dropped and read again, in place of being spilled.
 3. A node reads all of a file to use one slice of it, as it fetched all of it before.

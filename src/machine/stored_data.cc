@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/error.h"
 #include "machine/input.h"
 
 namespace lazuli::machine {
@@ -12,6 +13,10 @@ namespace {
 bool is_string_or_thunk(Header header) {
   return header.kind() == Kind::Bytes ? header.byte_count() >= StoredData::kLeastBytes
                                       : header.kind() == Kind::Thunk || header.is_blackhole();
+}
+
+bool is_string(Value value) {
+  return !value.is_immediate() && value.is_evaluated() && is_string_or_thunk(value.header());
 }
 
 }  // namespace
@@ -74,16 +79,25 @@ void StoredData::forget_own() {
   absl::erase_if(items_, [](const auto& entry) { return entry.second.is_own; });
 }
 
-// In an order that a simulation can repeat.
-void StoredData::evict() {
-  std::vector<std::pair<Value, Recipe>> copies;
+std::vector<std::pair<Value, StoredData::Item>> StoredData::strings() const {
+  std::vector<std::pair<Value, Item>> found;
   for (const auto& [bits, item] : items_) {
-    if (!item.is_own && Value{bits}.is_evaluated()) copies.emplace_back(Value{bits}, item.recipe);
+    if (is_string(Value{bits})) found.emplace_back(Value{bits}, item);
   }
-  std::ranges::sort(copies, {}, [](const auto& copy) { return key_of(copy.second); });
+  std::ranges::sort(found, {}, [](const auto& one) { return key_of(one.second.recipe); });
+  return found;
+}
+
+void StoredData::restore(Value string, Item item) {
+  if (!item.recipe.is_valid()) throw Error("a file of stored data has no recipe");
+  if (is_string(string)) add(string, item);
+}
+
+void StoredData::evict() {
   std::vector<heap::Heap::Substitution> substitutions;
-  substitutions.reserve(copies.size());
-  for (const auto& [copy, recipe] : copies) substitutions.push_back({copy, make_thunk(recipe)});
+  for (const auto& [string, item] : strings()) {
+    if (!item.is_own) substitutions.push_back({string, make_thunk(item.recipe)});
+  }
   if (!substitutions.empty()) heap_.substitute(substitutions);
 }
 

@@ -18,6 +18,7 @@
 #include <mutex>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "code/object.h"
 #include "heap/heap.h"
@@ -36,6 +37,10 @@ class StoredData : private heap::Roots {
 
     [[nodiscard]] bool is_valid() const;
   };
+  struct Item {
+    Recipe recipe;
+    bool is_own = false;  // The node's program has read the file itself.
+  };
 
   // The files from that number on are stored data.
   StoredData(heap::Heap& heap, uint64_t first_file);
@@ -52,6 +57,11 @@ class StoredData : private heap::Roots {
   // For a valid recipe from another node.
   Value value_of(Recipe recipe);
 
+  // These two are for snapshots, with the evaluators stopped. The first is in an order that a simulation can
+  // repeat. The second ignores a string that was spilled as it loaded.
+  [[nodiscard]] std::vector<std::pair<Value, Item>> strings() const;
+  void restore(Value string, Item item);
+
   // These two are for a full node, under Exclusive. The first lets the strings that its program has read
   // itself be spilled. The second turns the others into thunks, with a major collection if there are any.
   void forget_own();
@@ -59,10 +69,6 @@ class StoredData : private heap::Roots {
 
  private:
   using Key = std::pair<uint64_t, uint64_t>;
-  struct Item {
-    Recipe recipe;
-    bool is_own = false;
-  };
 
   static Key key_of(Recipe recipe) { return {recipe.header.bits, recipe.variable}; }
   [[nodiscard]] std::optional<Recipe> find(Value value) const;

@@ -7,13 +7,14 @@
 #include "snapshot/heap_writer.h"
 #include "snapshot/memo_entries.h"
 #include "snapshot/shared_arrays.h"
+#include "snapshot/stored_strings.h"
 #include "snapshot/work.h"
 
 namespace lazuli::snapshot {
 namespace {
 
 // Raise it too if a fix of the runtime changes any value, since an older snapshot could hold the wrong one.
-constexpr uint32_t kFormatVersion = 11;
+constexpr uint32_t kFormatVersion = 12;
 
 // A simulation must repeat, but what a part compresses to depends on where objects lie, and on the dead words
 // of stacks. So it is filled up to a size that depends on neither.
@@ -87,12 +88,14 @@ wire::Summary write_part(const Run& run, const Extras& extras, Recollection last
   const std::string experience = write_experience(run.global_heap.innards(), run.scheduler.grains());
   const MemoWriter entries(run.machine, heap, extras.is_restored);
   const std::string arrays = write_shared_arrays(run.global_heap.innards(), heap);
+  const std::string strings = write_stored_strings(run.machine, heap);
   out.write_sized(run.fingerprint.view());
   out.write_sized(extras.board);
   out.write_sized(extras.log);
   out.write_sized(experience);
   out.write_sized(entries.index());
   out.write_sized(arrays);
+  out.write_sized(strings);
   out.write_sized(work);
   out.write_sized(links);
   summary.set_heap_bytes(heap.write(out, [&] { entries.write_blobs(out); }));
@@ -100,7 +103,7 @@ wire::Summary write_part(const Run& run, const Extras& extras, Recollection last
   summary.set_spilled_bytes(heap.spilled_bytes());
   if (run.machine.counts_safe_points())
     sink(padding(written, summary.heap_bytes() + work.size() + links.size() + extras.log.size() +
-                              experience.size() + arrays.size() + entries.bytes()));
+                              experience.size() + arrays.size() + strings.size() + entries.bytes()));
   for (const auto& [file, bytes] : last.catalogue.file_bytes) {
     if (file != extras.epoch) summary.add_bases(file);
   }
@@ -112,7 +115,8 @@ PartLoader::PartLoader(const Run& run, blob::Stock& stock, bool spills, const wi
     : run_(run), stock_(stock), split_(split), in_(stock, run.threads()) {
   if (in_.read_sized() != run.fingerprint.view())
     throw Error("it was written in other formats, or with other code");
-  for (std::string_view* section : {&board_, &log_, &experience_, &entries_, &arrays_, &work_, &crossings_})
+  for (std::string_view* section :
+       {&board_, &log_, &experience_, &entries_, &arrays_, &strings_, &work_, &crossings_})
     *section = in_.read_sized();
   heap_.emplace(run.machine, in_, spills,
                 Split{{split.annex_bytes().begin(), split.annex_bytes().end()}, split.own_keeper()});
@@ -136,6 +140,7 @@ LoadedPart PartLoader::load(graph::CrossingsJoiner& joiner, Time now) {
   run_.machine.board().hear(board_);
   joiner.add_part(crossings_, heap.values, heap.stand_ins);
   load_shared_arrays(run_.global_heap.innards(), arrays_, heap, joiner);
+  load_stored_strings(run_.machine, strings_, heap);
   load_work(run_.machine, run_.scheduler, work_, heap, now);
   heap.recollection.catalogue = stock_.catalogue(in_.key());
   return {std::string(log_), std::move(heap.recollection)};

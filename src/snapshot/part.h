@@ -1,8 +1,8 @@
 // One node's part of a snapshot: its heap, its tasks and sparks, and what crosses to other parts. Both calls
 // need the evaluators stopped.
 //
-// A part is its fingerprint, what its node has measured, its memo entries, its shared arrays, the work that
-// was under way, the crossings, and then the heap.
+// A part is its fingerprint, what its node has measured, its memo entries, its shared arrays, its strings of
+// stored data, the work that was under way, the crossings, and then the heap.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -73,6 +73,7 @@ class PartLoader {
   std::string_view experience_;
   std::string_view entries_;
   std::string_view arrays_;
+  std::string_view strings_;
   std::string_view work_;
   std::string_view crossings_;
   std::optional<HeapLoader> heap_;

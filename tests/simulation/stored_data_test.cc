@@ -64,6 +64,13 @@ class Site : private ScratchVault, public Cluster {
     network().set_tap(nullptr);
     return found.value();
   }
+  // Counts the messages of the global heap that hold the bytes of a file.
+  void count_copies(const Program& program, size_t& copies) {
+    const std::string_view mark = std::string_view(program.data.at("one")).substr(kFileBytes / 2, 32);
+    network().set_tap([&copies, mark](const net::Address& /*to*/, net::Message& message) {
+      copies += message.channel == net::Channel::kGraph && message.bytes.find(mark) != std::string::npos;
+    });
+  }
   static bool is_chunk(const net::Message& message) {
     return message.channel == net::Channel::kJobs && message.bytes.size() >= size_t{1} << 20;
   }
@@ -88,11 +95,8 @@ INSTANTIATE_TEST_SUITE_P(Ways, StoredData,
 
 TEST_P(StoredData, IsNeverSentAsAValue) {
   Site site(program_, 4);
-  const std::string_view mark = std::string_view(program_.data.at("one")).substr(kFileBytes / 2, 32);
   size_t copies = 0;
-  site.network().set_tap([&](const net::Address& /*to*/, net::Message& message) {
-    copies += message.channel == net::Channel::kGraph && message.bytes.find(mark) != std::string::npos;
-  });
+  site.count_copies(program_, copies);
   EXPECT_EQ(site.finish(), expected_);
   EXPECT_EQ(copies, 0);
   EXPECT_GT(site.counter("data_bytes_sent"), 0);
@@ -117,7 +121,10 @@ TEST_P(StoredData, OutlivesTheRootThroughASnapshot) {
   Site site(program_, 4);
   site.run_until_answered(kNever, [&] { return site.snapshots() >= 2; });
   site.network().crash(site.address(site.root().value()));
+  size_t copies = 0;
+  site.count_copies(program_, copies);
   EXPECT_EQ(site.finish(), expected_);
+  EXPECT_EQ(copies, 0);
   EXPECT_EQ(site.counter("rollbacks"), 1);
 }
 
