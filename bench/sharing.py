@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures how 40 users share a cluster, and checks every answer. docs/sharing.md describes the method."""
+"""Measures how 40 users share a cluster, and checks every answer. docs/performance.md describes the method."""
 
 import argparse
 import itertools

@@ -1,6 +1,6 @@
 # Early exits and cut-offs
 
-**Status:** in use. [The manual](../docs/optimiser.md) has the present rules.
+**Status:** in use. [The manual](../docs/compiler.md#the-optimiser) has the present rules.
 
 **Problem.** On its first timing `threeinline` had 0.92 of GHC's speed on 32 cores, with 98% of the threads busy. So the cause was in its code. Over a third of its time went on four thunks for `gcd` and two quotients, which
 its loop needs in every round. They were lazy only because the loop starts with `go _ _ [] = []`. GHC makes the same thunks.
@@ -11,7 +11,7 @@ Ratios are processor time after over before. The builds ran at once on one core 
 
 | Option | Result |
 | --- | --- |
-| Larger [eager paths](../docs/optimiser.md): 120 nodes in place of 40, and 40 rounds in place of 12 | 1.005 on 40 programs, tried after the change below. Five allocate 4 to 21% less, and none is quicker |
+| Larger [eager paths](../docs/compiler.md#the-optimiser): 120 nodes in place of 40, and 40 rounds in place of 12 | 1.005 on 40 programs, tried after the change below. Five allocate 4 to 21% less, and none is quicker |
 | Evaluating, before a loop, every variable that it is strict in | Not built. A loop that needs a sparked value only at its end would wait for it before it began |
 | **Split the function after its first tests, and inline those** (aaceff13) | `threeinline` 0.54, with 0.47 of the allocation. `pareto` 0.94 |
 | The same for tests of 60 nodes in place of 24, and for thunks with up to three uses | No change on the 41 programs of `bench/ordinary` |

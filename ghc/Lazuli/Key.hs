@@ -6,7 +6,7 @@
 {-# LANGUAGE TypeOperators #-}
 {-# LANGUAGE UndecidableInstances #-}
 
--- | Flat forms under GHC, for the modules beside this one. docs/tables.md defines them.
+-- | Flat forms under GHC, for the modules beside this one. lib/Lazuli/Key.hs defines them.
 module Lazuli.Key (Key, Flat, flat, rebuilt) where
 
 import Data.Array (Array)

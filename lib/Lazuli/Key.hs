@@ -1,9 +1,22 @@
 {-# LANGUAGE BangPatterns #-}
 {-# LANGUAGE ScopedTypeVariables #-}
 
--- | Flat forms. docs/tables.md defines them, and ghc/Lazuli/Key.hs must agree.
+-- | Flat forms. ghc/Lazuli/Key.hs must agree with these.
 --
 -- The methods of an instance that has none are written by src/types/derive_key.cc, with the names of this module.
+--
+-- A flat form is a string of bits, which fill 64-bit words from the low end.
+--
+-- - A type that derives `Generic`, and lists, tuples and the like: the constructor's index, in as few bits as hold
+--   every index; then its fields.
+-- - `Int`, `Word`: from 0 to 15: a 0 and four bits. Otherwise a 1, three bits for the number of bytes less one, and
+--   those bytes, with the sign in the lowest bit.
+-- - `Int8` to `Word64`, `Float`, `Double`: their own width.
+-- - `Char`: a 0 and 7 bits, or a 1 and 21.
+-- - `Integer`, `Natural`: a 0 and an `Int`; or a 1, the signed count of words as an `Int`, and the magnitude's words.
+-- - Sets, maps, `Seq`: the list of their elements or pairs, in order.
+-- - `ByteString`; arrays: the length as an `Int`, or the bounds; then the elements.
+-- - A whole key or value that is an `Int`, `Word`, `Int64`, `Word64` or `Double`, or wraps only one: that word.
 module Lazuli.Key (Key (..), Form (..), form, putWhole, getWhole, flat, rebuilt, sameFlat) where
 
 import Data.Bits (shiftL, (.|.))

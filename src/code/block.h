@@ -1,5 +1,18 @@
 // A block: the machine code and constant data of one recursive group. Its name is the SHA-256 of its bytes.
-// docs/compiler.md has the format. Everything here is thread-safe.
+// Everything here is thread-safe.
+//
+// Note [Format of blocks]
+// The bytes hold no names of functions, and depend neither on the compiler's threads nor on its cache.
+// Numbers are unsigned LEB128, and a list is a count and then its items. A block is `LZBK`, the version, and
+// then the fields of Block in order:
+//
+// - A dependency is a hash of 32 bytes. The image and the kernel's name each follow their length.
+// - An entry is a header of 8 bytes, and flags: 1 for a constant, 2 if it is cheap.
+// - A relocation is its offset, type and target.
+// - A call site is its distance from the one before; twice the frame's words, plus 1 if it only updates; the
+//   list of its roots; and which of those is the thunk, counting from 1, or 0.
+//
+// The jobs on one node may have 1.5 GiB of code and 4 million constants together.
 #pragma once
 
 #include <cstddef>

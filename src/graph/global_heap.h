@@ -1,7 +1,35 @@
-// One node's part of one job's global heap. docs/global-heap.md and docs/thunks.md explain the protocol.
+// One node's part of one job's global heap. docs/runtime.md has the design.
 //
 // Not thread-safe. Only step() runs tasks, and only it and shed() collect. A job's last anchor is lost when
 // its root task fails with Reason::Lost; the host then starts the job again, with new heaps.
+//
+// Each folder uses only those before it here, as .ci/check-includes checks:
+//
+// - `names`: addresses, placeholders, holds and routes.
+// - `repair`: following routes to a lost value.
+// - `codec`: what packets and regions have in common.
+// - `hints/entries`, `hints/copies`, `hints/memo`: copies of cheap thunks, and the values that nodes pass on.
+// - `codec/regions`, `codec/packets`: the two encodings.
+// - `hints/reading`: how much to fetch, send and evaluate ahead.
+// - `protocol/regions`, `protocol`: asking and answering.
+// - `collection`: garbage across nodes.
+// - `hints/placement`: where a spark's input is, and moving it for good.
+// - `snapshots`: references between the parts of a snapshot.
+//
+// The limits of moving data are:
+//
+// - One thread seals all of an array or a graph, and nothing of it is sent before that ends.
+// - A reference keeps the bytes of its whole region, and of that region's bases: for an element of a long
+//   list, all the later cells. It also keeps any thunks in them.
+// - A node serves no region while it collects.
+// - A region that mentions others, or has thunks, is decoded only by the thread that reads it. An array or a
+//   graph is one piece, and is decoded without a safe point.
+// - A reader that holds references to much and reads a scattered part of it, as with a few calls of many
+//   large closures, buys several times what it reads.
+// - Large lazy data is packed for each reader, while the evaluators are stopped.
+// - A scan by packets has one in flight, so it uses about a third of a slow link.
+// - An array moves whole, and each end holds its bytes once more meanwhile, outside the memory limit. It
+//   comes with a placeholder for each element that is an expensive thunk.
 #pragma once
 
 #include <cstdint>

@@ -1,9 +1,21 @@
-// One job's private heap on one node: nurseries, survivor spaces and an old space. docs/collector.md has the
+// One job's private heap on one node: nurseries, survivor spaces and an old space. docs/runtime.md has the
 // design.
 //
 // Its evaluators share it, each under an Access and with a nursery of its own. Objects move only while a
 // thread is at a safe point or has no Access, so C++ code may allocate freely and hold Values until then. To
 // keep a Value longer, use a Handle, or be a Roots.
+//
+// What survives a minor collection twice, or is pointed to by an old object, goes to the old space, which has
+// chunks of 256 KiB. Old objects of 128 KiB or more have pages of their own, and never move. A major
+// collection copies what lives in sparse chunks, and only marks what lives in those that were 70% full.
+//
+// Every space starts in small pages and moves to huge ones once it is busy, so a small job stays small. Freed
+// chunks are used again. A job keeps as many as it will fill before its next major collection, or has lately
+// needed, and gives everything back when it ends.
+//
+// A page fault during a collection would hold up every thread. So a growing heap has a stock of new pages,
+// which threads touch while nobody waits for them: when they are idle, or have nothing to trace. If that is
+// not enough, a few do so before they go back to their tasks.
 #pragma once
 
 #include <absl/functional/function_ref.h>

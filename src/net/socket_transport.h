@@ -3,6 +3,19 @@
 // Thread safety: the thread that calls run or run_until is the process's thread. An I/O thread keeps
 // connections and heartbeats going while that thread is busy. stop() and wake() may be called from any thread
 // and from a signal handler. send() and flush() may be called from any thread.
+//
+// - A message; from a user: 1 GiB; 64 MiB.
+// - Queued for one peer before senders are asked to wait; before the link breaks: 4 MiB; 2 GiB.
+// - Received and not yet handled, before reading stops: 64 MiB.
+// - Idle connections that a process keeps: 64, and any used in the last 2 s.
+//
+// A node or replica whose loop has made no progress for 5 s stops answering, so the others take it for paused
+// until the loop goes on. The loop makes progress while it has a core or waits for one. So this finds a loop
+// that is blocked, as on a frozen disk.
+//
+// A loop that spins is taken for paused too, once it has computed without coming round for 50 s, and 50 s
+// more for each GiB that the process holds. If it comes round after all, that process allows twice as long
+// from then on, so long work still ends.
 #pragma once
 
 #include <functional>

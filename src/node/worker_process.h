@@ -1,5 +1,41 @@
 // A node's end of the seam to a worker that is a confined process. It trusts nothing that the worker writes,
 // and takes it for dead once it breaks a rule of the seam, sticks, or holds too much memory. One thread.
+//
+// Note [When a worker fails]
+// - Crashes, is killed, or breaks a rule of the rings: loses its part on that node, as if the node had died,
+//   and its log says so. At the root the job starts again, and ten crashes fail it.
+// - Reads nothing for 5 s while it has no work under way, or computes for 50 s, and 50 s more for each GiB,
+//   without reading: the same: the node kills it. After the second kind, that node allows twice as long, so
+//   long work still ends.
+// - Holds four times `--node-memory`, and 256 MiB, and 16 MiB a thread, or its children do: the same. Long
+//   before that, a run ends by itself.
+// - Fails in any way while the system refuses it address space, as under `prlimit --as`: loses its part on
+//   that node, with no blame. A root's job goes to another node, or keeps trying.
+// - Fails a check of its own, or gets a malformed message: fails with `internal error on NODE`.
+//
+// If the process of a long operation dies, the operation begins again, and the log says so. After three
+// deaths it runs in the worker. If a child is stopped while its worker runs, the node continues it, and kills
+// it if it stays stopped for 1 s more.
+//
+// The node and its other jobs outlive a worker. The node takes no further part in that run, since the dead
+// worker's addresses would name new objects, but it joins the job's next run. Once going without it has cost
+// the job some seconds, or more if its heap is large, the root takes a snapshot and a new run goes on from
+// that. If snapshots fail, that waits until the loss is more than all the work that is in none. For want of
+// memory the kernel kills the largest worker first, and that counts as a crash, unless the node's control
+// group shows that the kill was elsewhere, or other programs have lately taken over a quarter of the memory
+// that the node could have had. If it kills the node too, the file `crash` in the data folder names its
+// largest job, and the node tells the store when it is started again. The replicas keep the same for ten
+// minutes, in case the folder is lost. Workers ignore SIGTERM and end with their node, and a node ends if its
+// zygote does. A node continues a stopped zygote when it needs it, and ends if that has no effect for 5 s
+// while a worker is due.
+//
+// A node needs nothing on its disk. If there is no room for its folder, it starts without one. Code does not
+// count against `--node-memory`.
+//
+// If the system refuses the node's own process memory, the node lives on a reserve of 32 MiB, and its log
+// says so. It starts no workers, and a message of over 1 MiB that does not fit costs its link or its worker.
+// With half of the reserve spent it ends workers, and with none left it waits for memory, as if it were
+// paused.
 #pragma once
 
 #include <deque>

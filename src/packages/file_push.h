@@ -1,5 +1,13 @@
 // Makes a whole push of one file: the newest push of its package, with that module replaced or added.
 // Thread-safe.
+//
+// The file's package is that of the nearest Cabal file above it, if that lists it. It then has that package's
+// extensions, macros and `build-depends`. Otherwise it is the package that has a module of its name. If there
+// is none, the file is a package by itself.
+//
+// Push the folder instead if the file is a hidden module or imports one, if a module of another plain folder
+// imports its own module of that name, if another of the package's modules has since been pushed elsewhere,
+// or if the Cabal file now has another `version`, or exposes, hides or drops a module that was pushed.
 #pragma once
 
 #include "packages/lock.h"

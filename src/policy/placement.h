@@ -1,4 +1,4 @@
-// Where a spark should run, and when. docs/scheduling.md has the reasons. See Note [Policies] and Note
+// Where a spark should run, and when. docs/runtime.md has the reasons. See Note [Policies] and Note
 // [Hints].
 #pragma once
 

@@ -1,4 +1,4 @@
-// Judges, from a run's counters, whether spreading pays. docs/scheduling.md has the rules, and
+// Judges, from a run's counters, whether spreading pays. docs/runtime.md has the rules, and
 // journal/race.md their reasons. See Note [Policies]. Not thread-safe.
 //
 // Note [The race]

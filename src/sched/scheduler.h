@@ -1,5 +1,5 @@
 // One job's evaluation on one node: runs tasks on its evaluators, and turns sparks into tasks.
-// docs/scheduling.md has the rules and their reasons.
+// docs/runtime.md has the rules and their reasons.
 //
 // The calls marked for evaluators may come from all of them at once. The rest are the loop's, with the other
 // evaluators stopped. Evaluators pass safe points only between tasks' runs, so the loop never sees one

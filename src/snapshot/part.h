@@ -3,6 +3,34 @@
 //
 // A part is its fingerprint, what its node has measured, its memo entries, its shared arrays, its strings of
 // stored data, the work that was under way, the crossings, and then the heap.
+//
+// Note [Meetings of snapshots]
+// - Another node's death: its parent tells the root, with the node's *stake*. Once the store has dropped the
+//   node too, the root ends the run or lets it be repaired. Recipes are saved, so a snapshot from just after
+//   a death repairs what was lost.
+// - A notice: the node asks for a cut and stays until the root ends the run, or says that it may go. Copies
+//   on its disk do not count, so another partner is asked too. A cut that is interrupted is tried again.
+// - A full node: spilled data is saved by the node that holds it, from its disk too. Neither a part that
+//   waits to be stored nor a forked child counts against `--node-memory`, and the pages that change while a
+//   child writes are held twice.
+// - `ST`: references and arrays are saved with their owners. Each node of each run has its own range of keys,
+//   so restored states never meet new ones.
+// - `minimise`: the board and the attempts under way are saved.
+// - A selector, or any thunk that is lent or copied: a loan whose borrower had not got it is evaluated again
+//   from its recipe, and so is every lent selector. A borrower keeps a spark's result until the lender
+//   acknowledges it, so one that is in flight is saved.
+// - A failed value: it is saved with its message, and fails again if it is needed.
+// - What nodes have measured: the costs of thunks and sparks are saved, so a restored run need not learn them
+//   again.
+// - Memo tables: the nodes divide a large table's shards among their parts. Each host pushes its own to the
+//   others, while the tasks run (`snapshot/memo_entries.h`).
+// - Copies of a long array: they get one address again, and the cells of a lazy one keep their keys
+//   (`snapshot/shared_arrays.h`).
+// - Recipes: if they keep much, those of finished values are left out, unless the node knows of a loss.
+// - Regions: the home writes each once, and the others write references to it. They are ordinary data after a
+//   restore.
+// - Tables: entries are saved where they are. A task that was waiting for one asks again.
+// - A long operation on integers: it is begun again.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

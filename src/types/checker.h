@@ -2,6 +2,83 @@
 //
 // The user's modules are checked whole. A library binding that has a signature, and a library instance, is
 // resolved and checked when it is first asked about.
+//
+// Note [Differences from GHC]
+// Types keep users apart, so these rules have no way round.
+//
+// - No type variable stands for a type that has a `forall` or a context: not in `[forall a. a -> a]`, nor in
+//   `f . runST`. `f $ x` is checked as `f x`. Instead: wrap the type in a newtype. Write `f (runST m)` or
+//   `runST $ m`.
+// - `coerce`, newtype deriving and `via` see only through constructors that are in scope, and respect GHC's
+//   roles. The keys of a `Map` or `Set`, an array's indices, an unboxed array's elements and the `s` of `ST`
+//   stay as they are. Instead: `mapKeys`, `ixmap`, `amap`.
+// - Deriving needs all of a type's constructors in scope. So does an empty `NFData` instance, unless the type
+//   derives `Generic`. Instead: write the instance.
+// - An instance defines only methods that are in scope. Instead: import the class with `(..)`.
+// - `IArray` and `MArray` have no instances but the library's. Instead: wrap the array, and write functions
+//   for the wrapper.
+// - A module sees the library's instances, its own and those of the modules that it imports, directly or not.
+//   The library sees none of a program's. Instead: import the instance's module.
+// - An instance's superclass is not proved by way of itself. GHC 9.0 accepts some such instances, and loops.
+//   Instead: give the superclass an instance, or add it to the context.
+//
+// A few valid programs are refused:
+//
+// - The signature of a variable that a pattern binds cannot have a context, even under
+//   `NoMonomorphismRestriction`. Leave it out.
+// - A branch of a parallel comprehension cannot bind a variable of existential type. Bind the whole value,
+//   and match it in the result.
+// - A polymorphic field cannot be updated if several constructors have it, and a right section's operand can
+//   be polymorphic only if it is a variable.
+// - A parameter of a program's own type has one kind, even under `PolyKinds`. A pattern synonym that refines
+//   a type needs a signature.
+// - A GADT's constructor that refines a type is matched by `case`, not by `let`. Its result cannot be written
+//   as a synonym.
+// - Under `DataKinds`, an instance with variables cannot overlap another if its head has `Proxy`, `Const` or
+//   `:~:`, or the program uses `PolyKinds`.
+// - A type argument follows only a name, and a constraint cannot start with a variable.
+// - A given `Coercible` is used only as it is written, either way round, or with the same further arguments
+//   on both sides. Newtype deriving and `via` use none, and cannot derive a method whose own context
+//   constrains the class's parameter.
+//
+// For type families:
+//
+// - The equations of an open family must agree wherever they overlap. That is checked for the whole of each
+//   job, with all the pushed modules that it has.
+// - A context is never inferred with an equality in it. So a definition without a signature that needs `Elem
+//   c ~ Int` has one type for all its uses.
+// - A reduction may take 2,000,000 steps.
+// - Injective families and families of constraints are refused. So is an equation such as `Q (f a)`, which
+//   applies a variable, if a later one overlaps it. A data instance cannot be a GADT, or derive `Functor` and
+//   its like.
+//
+// GHC is the stricter in these cases:
+//
+// - The library's instances are visible in every module.
+// - Kinds are inferred for a whole module at once, so a parameter that its own type does not use need not
+//   have kind `*`. A written kind only settles what no use has, and a kind that nothing fixes may differ from
+//   one use to the next.
+// - A promoted constructor gives a type of kind `*`, so kinds such as `Nat` are not told apart.
+// - A match on a GADT needs no signature if its branches agree on a type. `~` and
+//   `ExistentialQuantification`'s contexts need no pragma.
+// - An unboxed tuple, of two components or more, is an ordinary one, and `I#` and `W#` hold an ordinary
+//   number. So binding one evaluates nothing.
+// - A family's equations count in every module, and need not match their instance's head. A variable that
+//   only a family mentions is not refused as ambiguous.
+// - What `hGetContents` gave can be read after its handle is closed.
+// - Every type is an instance of `Data`.
+// - Any instances may overlap, and need not obey their functional dependencies. An instance may take a
+//   superclass from any part of its context.
+// - A `forall` or a context to the right of an arrow moves to the front, and a synonym's argument may have
+//   one.
+// - `coerce` takes a type that nothing fixes to be the same on both sides.
+// - A pattern binding may be overloaded by a signature inside its pattern. A view there may use a name of its
+//   own block, if nothing outside has that name.
+// - The context of an instance's method signature is not checked: the class's applies.
+// - An empty `NFData` instance needs no `Generic` where the constructors are in scope.
+// - The extensions of classes and deriving need their pragmas under GHC.
+// - The contents of a pragma that has no effect here are not checked.
+// - `main` need not be exported, and its module need not be named `Main`.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -7,6 +7,29 @@
 //
 // Each way keeps its order, and loses nothing while both ends live. Neither end waits for the other. The node
 // names the run in each message that it passes on, reads none of them, and takes a notice only for a claim.
+//
+// Note [Limits on a worker]
+// - Sends a message: adds the run's id and passes it on unread, but only to another node, and only for that
+//   node's worker. While 64 MiB are queued for that node, it takes no more.
+// - Gives output, counters or a part of a snapshot, or asks for input: checks and bounds them, and does the
+//   rest itself. Each is at most 4 MiB.
+// - Says how many cores it could use: grants its share. It charges, and reports, the processor time that the
+//   kernel has counted for the worker and its children.
+// - Needs its code: passes the blocks, which both check against their hashes. A node keeps the last 8 MiB of
+//   programs for later jobs.
+//
+// An honest worker keeps to each of its node's limits by itself. T is `--threads`.
+//
+// - T + 6 children, and 6T + 6 threads in all: at most T + 3 long operations are under way. The others wait
+//   for a turn.
+// - 8 chunks of input asked for: further readers wait.
+// - 4 MiB in a notice: output, news of `minimise` and parts of snapshots go in pieces. An error's message,
+//   the log and the counters are cut short.
+// - Output that the store has not taken: `main` is held at 1 MiB.
+// - 1 GiB in a message: data goes in pieces.
+// - Its memory, and as much again in its children: the heap keeps to `--node-memory`. Long operations wait,
+//   with no copy of their operands, while together they would take half as much. Small ones, and those that
+//   `main` waits for, have as much again each.
 #pragma once
 
 #include <string>

@@ -35,7 +35,7 @@ constexpr int kSlowdown = 1;
 // A backstop, for a loop within one event. The slowest sound seeds take a tenth of it.
 constexpr itimerval kProcessorTimePerSeed{.it_value = {.tv_sec = time_t{200} * kSlowdown}};
 constexpr size_t kMaxWorkers = 256;
-// A restart is no error, so only their number shows whether repair works. See "Limits" in docs/repair.md.
+// A restart is no error, so only their number shows whether repair works. See Note [Limits of repair].
 constexpr uint64_t kKillsPerRestart = 200;
 constexpr uint64_t kSpareRestarts = 2;
 

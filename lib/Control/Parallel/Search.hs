@@ -5,6 +5,27 @@
 -- In 'minimise' two searches take turns, in rounds that grow fourfold, and share the best so far. The deep one goes
 -- depth first through the whole tree, and is the quicker on most. The wide one makes passes under a rising ceiling
 -- on cost, so it ends even if the tree, or a node's evaluation, does not. Whichever ends first has proved the answer.
+--
+-- Note [Parts of a search]
+-- - Dives: depth-first search for about 2 ms, as plain pure code. Each level that is left becomes a spark. Reason:
+--   nothing is paid for each node, and a new bound takes effect within a dive.
+-- - Attempts: a dive runs in a task of its own. If it fails or is overdue, it is repeated in smaller steps until the
+--   node is found. Reason: failing and endless nodes must have no effect.
+-- - Stuck nodes: a node whose attempt runs out of memory, or waits for the search itself, counts as a solution with a
+--   mark. If that wins, the search is repeated, and evaluates that node with no attempt. Reason: only a node that the
+--   answer depends on may fail the job for memory, or with `<<loop>>`.
+-- - The board: each node keeps the best cost and path that it has heard of, and floods news along the job's tree.
+--   Reason: it only prunes, so late or lost news costs only time.
+-- - Reports: a spark returns any better solution that it has found or heard of, and what it left open. The answer is
+--   found again from the winning path, and the job fails if its cost is then another. Reason: the answer rests on
+--   reports alone. A report that is computed again may differ, so it has a new address. Every version is true, and no
+--   program can see one.
+-- - Rounds: rounds grow fourfold, from 64 ms. In each, a search without a ceiling on cost is followed by one under a
+--   rising ceiling, which gets a sixteenth as long once there is a solution. Reason: the first is quicker on most
+--   trees. The second ends on infinite ones.
+-- - Overshoots: if the second search meets an overdue node, or far more nodes than in its last pass, it lowers its
+--   ceiling and takes another turn of the same length, up to 64 in a round. Reason: losers must not make the rounds
+--   grow each time that they are met. Each time still costs a turn, so one that never ends can add 10 to 60 s.
 module Control.Parallel.Search (minimise, minimiseShowing, minimiseSorted, parAny, parAnyShowing) where
 
 import Control.Parallel (pseq)

@@ -1,8 +1,19 @@
-// What the packer and the unpacker agree on. docs/global-heap.md describes the format.
+// What the packer and the unpacker agree on.
 //
 // A packet lists values in the order of a walk. Each is an op, or a shape and the object's raw words; an
 // object's pointers are the values that the walk comes to later. A named object's or a reference's address is
 // the last one plus 1, unless a Jump says otherwise. Other objects are anonymous: see Note [Landmarks].
+//
+// Note [Format of packets]
+// Numbers are varints. Peers are numbered within a packet as they first appear, and so are copied objects
+// other than small leaves and the cells of chains. A loan is the version byte, a packet, and a request for
+// each root. A packet is:
+//
+// 1. its number, or 0 if it needs no acknowledgement;
+// 2. its order, the number of roots, and their values in the order of the walk;
+// 3. any extras (1, address, value), and a 0;
+// 4. the first new address, the steps between the numbers of the objects that take it and the next ones, and
+//   a 0.
 #pragma once
 
 #include <algorithm>

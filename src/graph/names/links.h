@@ -1,5 +1,17 @@
 // The peers that one heap knows: their numbers, what waits to be sent to them, and whether they are
 // suspected. Not thread-safe.
+//
+// Note [Format of messages]
+// A message is the version byte and then items. Numbers are varints. A peer is one byte for the sender, the
+// receiver or the last one remembered, or another value and 14 bytes. An address is a peer and a slot. The
+// bodies of the core's items are:
+//
+// - Fetch: request, flags, where it may be redirected, address, path, budget, bytes read, order, extras.
+// - Demand, Cancel, Decline: request. Reply: request, packet. Redirect: request, peer, whether it is a relay.
+// - Moved: address, peer. Hold, Release: address. Acknowledge: a packet's number.
+// - Probe: request, the marked peer, request and try, hops, flags.
+// - Piece: the size of a bulk message, an offset, and up to 8 MiB of it. Four may lack their PieceTaken.
+// - Severed, SeveranceNoted: the number of a break, in which the first sender dropped the other's holds.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -18,7 +30,7 @@
 
 namespace lazuli::graph {
 
-// The first byte of every message. docs/global-heap.md has the format.
+// The first byte of every message.
 inline constexpr uint8_t kWireVersion = 13;
 
 // A message is a series of items, each of which starts with one of these.

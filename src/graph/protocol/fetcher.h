@@ -14,6 +14,52 @@
 // form no cycle, so while nothing fails they lead to the value. To ask any other node is a shortcut. That
 // node may have dropped the value and been told of it again, even by the asker, so it answers "lost" unless
 // it has the value, has lent it, or is a relay. In a cycle of waits, a shortcut gives way first.
+//
+// Note [Rules of repair]
+// - Two lost values are never one. One failure can stand for every thunk that failed for want of the same
+//   value, so nothing names, numbers or merges a failure by its object. Each mention of it gets a new address
+//   in a packet, and a new exit in a region, and it is no branch of a tree. Each entry of a lost bale gets a
+//   failure of its own.
+// - A route never passes through a thunk, whose fields are not those of its value.
+// - A path passes a function only by naming its code. If the function there has another, the way has failed.
+//   This holds for the paths of overruns and keys too.
+// - A borrower whose task fails as lost tells the lender. It is alive, so nobody would suspect it. A spark
+//   that fails so, and has come back before, is left until something needs it.
+// - Two evaluations of a report of `minimise` never share an address. They can differ.
+//   `src/graph/names/varying.h` has the rule.
+// - A repair is not lent. It could bring back the same dead address.
+// - Merging loses no route. A node has one placeholder for an address. The root notes where else it has seen
+//   a value, and a repair tries those routes too, the oldest first.
+// - The root is lent no thunk that it fetches. The thunk's free variables would have no route, and the root
+//   has no lender.
+// - A cycle of waits is `<<loop>>` only if no repair is in it. Otherwise a shortcut in it gives way, or else
+//   the repair. A demanded fetch sends its first probe after 20 ms, and a repair after 0.1 ms.
+// - A repair renews the waits that it may reach. A task that only a recipe reaches loses its request, and
+//   would not ask again.
+// - A value never goes by the address of its thunk. A reader with a copy of that thunk would put it where the
+//   value belongs.
+// - A field never goes by the address of its selector, once the collector has run that. The selector's recipe
+//   reads that very field.
+// - A joint goes by no thunk's address, and is never set aside. When a chain of thunks only forward to each
+//   other, their frames are merged, and they all lead to one blackhole, the joint. Any other evaluation of
+//   one of them would seem to need itself. `src/machine/joint.h` has the rule.
+// - A node never rejoins a run that it has left, since its addresses would be used again.
+//
+// Note [Limits of repair]
+// A death can still start the job again if:
+//
+// - the value's recipe has yielded, because it pinned a stream or memory was short;
+// - a run in which something was repaired passes a memory limit, since a repair can need more than the
+//   program does;
+// - the root had moved its own data to the dead node, for lack of memory;
+// - `main` needs a thunk that the root had stolen, whose input was on the dead node;
+// - `main` needs the root's copy of a cheap thunk, over data that the dead node had kept, and that neither
+//   the root nor one of its recipes has;
+// - a gift shared data with its giver, which has died, and `main` reads that through the gift;
+// - the value's route was dropped, as one with over 4,096 changes of field is if its node is full, or all
+//   such routes take 1/32 of the memory limit;
+// - every route that the root remembers leads back to the placeholder. It keeps 32 for each, and the last 8
+//   MB of values seen twice.
 #pragma once
 
 #include <cstdint>

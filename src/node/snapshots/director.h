@@ -9,6 +9,41 @@
 //
 // From resting or cutting, the run may also be *recalled*: it ends because a node is lost, and going back
 // costs less than a repair might. director_losses.cc decides that, and what to do for nodes that give notice.
+//
+// Note [Going back]
+// A snapshot counts once a majority of replicas has its record, which names its parts' hashes and is accepted
+// only under the root's lease. A new root takes the newest one that it can use, and spreads the parts over
+// the nodes as their memory allows. Several may go to one node. It waits 300 ms for more nodes if many are
+// missing, as long as a restore of a second part would take if a host would get two, and up to 30 s if the
+// parts would only just fit. It does not wait once the nodes have the memory of those that wrote the
+// snapshot. Other nodes join in by stealing.
+//
+// A host may load up to 13/8 of its limit, and then spills the excess before its tasks run. Parts that come
+// to more are spilled as they load, up to its own `--node-disk` and three quarters of its limit. Other nodes
+// that have disks take the rest, as deposits. With `--node-disk 0`, or a `--memory` of the job's that is
+// within the nodes', each part must fit its host's memory, and all must come to at most 7/8 of the nodes'. In
+// a run whose parts fill over half of the memory, nodes take deposits up to an eighth of the limit above the
+// mean.
+//
+// - If the parts do not fit, or a folder that had one cannot be read or is not mounted: the job keeps trying,
+//   and `status` says why. After as long as it had run, and at least 2 minutes, that counts as damage. No
+//   such wait counts against `--time-limit`.
+// - If no node that is there has a sound copy of a part, but a disk that had one is away: the same, for a
+//   quarter of the time that it had run, and at least 3 s.
+// - If a part is missing or damaged in every folder that had it: the job goes back at once to the snapshot
+//   before, and then to `main`. Its log says why. A file that both name costs both.
+// - If it is in another format, the job now compiles to other code, or the cluster's key has been replaced:
+//   the same.
+// - If a run from a snapshot ends in `<<loop>>`: the job starts from `main`, since joining the parts could
+//   have closed the cycle.
+// - If runs from one snapshot keep crashing, running out of memory or losing values: after two such runs the
+//   one before is used, and after three `main`. Snapshots that those runs take inherit the blame.
+// - If a node dies during a cut: that snapshot is not committed. The next one is without that node.
+// - If a death or a broken link has cost the job a value that it still refers to, even one that can be
+//   repaired: such snapshots replace only each other, so the last sound one stays, and `status` gives that
+//   one's age. The newest is tried once.
+// - If a host dies, is cut off or cannot load its part: the restore begins again on other hosts, with no
+//   blame. That node may join later, as a new one.
 #pragma once
 
 #include <memory>

@@ -3,6 +3,40 @@
 //     holding --> seeking a keeper --> sending --> spreading --> stored
 //        |               '--> homeless, if none takes it ----------^
 //        '-- a small part goes to the replicas, as may that one ---'
+//
+// Note [Where parts go]
+// - Up to 256 KiB; less with over 32 nodes: the replicas.
+// - Larger, with `--snapshots DIR`: a file there, in two copies.
+// - Larger, without: the replicas, up to 8 MiB for the root's and an equal share of 8 MiB for each other.
+//   Beyond that, a file in the node's `--data` folder and in those of its *partners*. `status` then says that
+//   the job would not outlive all of the disks.
+//
+// No node needs a disk of its own. A `--data` folder that is in memory, or a node with `--node-disk 0`, takes
+// no file.
+//
+// - A partner's disk: another node stands in. If none is left, the snapshot counts with fewer copies, and
+//   `status` says if that is one.
+// - The writer's disk: it sends its part to another node. If none takes it, a part of up to 8 MiB goes to the
+//   replicas.
+// - `DIR`: parts go to the nodes' own disks, and `status` says why. Such snapshots replace only each other,
+//   so the last one in `DIR` stays.
+//
+// A disk hangs if one step takes 5 s, or twice as long as its slowest so far, up to 2 minutes.
+//
+// - A part's file has only what is new, and names up to seven earlier files for the rest. One that is less
+//   than half in use is given up, and its data is written again.
+// - Each snapshot checks an eighth of every file that it names, and the first 4 MiB, in every copy, unless
+//   that would come to over 8 MB a second. One that is missing or damaged is written again.
+// - A job keeps two snapshots, and the files of the last that it tried to commit. They go when it is saved,
+//   fails by its own error or is deleted, and otherwise a week after it has stopped, or was undone by a
+//   restore of the replicas.
+// - Snapshots get at most a quarter of a replica's free room, and never its last 128 MiB. A `resume` whose
+//   copy would pass that exits with 69. As files, they leave an eighth of the disk free, or 2 GiB if that is
+//   less.
+// - Each file is encrypted and authenticated with AES-256-GCM, under a key that comes from the cluster's key,
+//   the job and the file's name. Others who can use `DIR` see only sizes and times, and can only cost a job
+//   its snapshots. So does a new cluster key. Clusters may share a `DIR`.
+// - A worker never sees `DIR` or a key. It hands bytes to its node.
 #pragma once
 
 #include <deque>

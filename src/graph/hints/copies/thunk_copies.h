@@ -4,6 +4,39 @@
 // A cheap thunk that is no step of a stream travels as data, under its own address, and stays where it was
 // too. The reader holds the sender's, so that it can ask for that after all: see Note [Overruns]. The hold
 // lasts while anything may yet grow from the copy. Its value spreads as an entry: see Note [Findings].
+//
+// Note [Limits of copies]
+// - Tasks that enter the same entries within a round trip of each other both evaluate them. A wavefront, or a
+//   dense recursion that is entered from the top, gains little, and can lose.
+// - Each node grows the paths of a trie that it walks, and files every entry. So a trie of values that take a
+//   few microseconds gains far less than the number of nodes.
+// - A value with a thunk left in it is not pushed, and each node that needs it evaluates it.
+// - A trie whose values are over the limit costs a round trip for each level of each new path.
+// - An overrun has no home to ask if the structure between it and its copy is over 1/32 of the memory limit
+//   and was evicted, or died long before the thunk was entered. Each node that needs it then evaluates it. So
+//   it does if the thunk ends before its path is found. Searches have about a tenth of a node's time, and one
+//   can at once cover 4 million objects, or one for each 256 bytes of free memory. So that takes a larger
+//   tree, or many such thunks in quick succession.
+// - So does a node on which a thunk without a path is needed by one that cannot be set aside. In a chain of
+//   thunks that only forward to each other, only the first and the last can, and neither in the middle of a
+//   deep stack.
+// - Nor has one whose code seemed cheap, and which left its tree in a gift from over 8,000 objects below the
+//   copy.
+// - An overrun that is part of a cycle of waits goes on where it was set aside. So a program that ends in
+//   `<<loop>>` may finish a thunk twice on its way there.
+// - A tree that was begun before the sparks, or on another node than the root, has no recipe. What has grown
+//   of it moves as data. So do subtrees that a shared list has picked out of a tree, and the job can then be
+//   several times slower than on one node.
+// - Each thunk in a `Map` travels with an address and a hold, at about 2 µs for each reader.
+// - Lazy results that were written back before any reader asked for their like cost a round trip each.
+// - A lazy list that has left the root cannot come back. If `main` reads furthest, two nodes hold and collect
+//   all of it, and the job can be slower than on one node.
+// - A lazy table whose cells often take over 6 ms waits a round trip for each of those. In a job of over 64
+//   nodes, the nodes that pass the table on evaluate those cells for their readers.
+// - A table that is filled in rounds of under about 20 ms each, as `probing` is, can be slower than on one
+//   node.
+// - A lazy array goes in one packet, and to every reader whole. A short job over a large table of tiny cells
+//   is slower than on one node.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>

@@ -1,5 +1,8 @@
 // Gives each memo table that several nodes use an EntryExchange, for as long as any of them holds it. It is
 // the loop's.
+//
+// A message begins with the byte 0xfe, or 0xfd and a memo table's name. Each change in it is a key, and then
+// 0 for a withdrawn claim, 1 for a claim, or 2 plus the length of the value that follows.
 #pragma once
 
 #include <absl/container/btree_map.h>
