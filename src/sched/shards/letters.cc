@@ -90,10 +90,11 @@ void Letters::close(Link& link) {
   --open_letters_;
 }
 
-void Letters::flush() {
+void Letters::flush(size_t least_bytes) {
   const std::scoped_lock lock(mutex_);
   if (open_letters_ == 0) return;
-  for (auto& [peer, link] : outgoing_) close(link);
+  for (auto& [peer, link] : outgoing_)
+    if (link.open.size() >= least_bytes) close(link);
 }
 
 void Letters::drop_queue(Link& link) {
