@@ -90,11 +90,10 @@ void Letters::close(Link& link) {
   --open_letters_;
 }
 
-void Letters::flush(size_t least_bytes) {
+void Letters::flush() {
   const std::scoped_lock lock(mutex_);
   if (open_letters_ == 0) return;
-  for (auto& [peer, link] : outgoing_)
-    if (link.open.size() >= least_bytes) close(link);
+  for (auto& [peer, link] : outgoing_) close(link);
 }
 
 void Letters::drop_queue(Link& link) {

@@ -37,8 +37,8 @@ class Letters {
   void add_whole(const net::Peer& to, std::string message);
   // See Note [Inquiries].
   void answer(const net::Peer& to, uint64_t inquiry);
-  // Closes the letters of at least this size.
-  void flush(size_t least_bytes = 0);
+  // Nothing more is coming for now.
+  void flush();
   // Whether sources should wait.
   [[nodiscard]] bool is_backed_up() const { return queued_bytes_ > backlog_bytes_; }
   // Whether they should go on. To wake them stops all evaluators, so it is not done for each letter.

@@ -19,8 +19,6 @@ constexpr Duration kLeastPatience = 1s;
 // A spare comes in one letter, and without it all the rounds before may have to be repeated.
 constexpr Duration kPatienceForSpare = 10s;
 
-constexpr size_t kLeastEarlyLetterBytes = size_t{48} << 10;
-
 // It allows for a slow link.
 constexpr Duration kTimePerQueuedByte = 100ns;
 
@@ -117,10 +115,7 @@ Value ShardCourier::post(const table::Piece& whole, bool is_last) {
   } else {
     may_spread() ? mailbox.hold(whole) : mailbox.add(whole);
   }
-  const int64_t sources_left = is_last && exchange ? --exchange->unfinished : INT64_MAX;
-  // Most of a short round's mail then travels while its last sources run.
-  if (std::cmp_equal(sources_left, 2 * machine_.evaluators())) letters_.flush(kLeastEarlyLetterBytes);
-  if (sources_left <= 0) {
+  if (is_last && exchange && --exchange->unfinished <= 0) {
     letters_.flush();
     const std::scoped_lock lock(mutex_);
     drained_.push_back(exchange);
