@@ -159,7 +159,6 @@ void Packed::unpack(Slice slice, Word* out) const {
     count = std::min(count, end - from);
     read_low_bits(lows_, width, from, {out, count});
     auto index = static_cast<uint32_t>(from);
-#pragma clang loop vectorize(enable)
     for (size_t i = 0; i < count; ++i) out[i] += first + (Word{bits[i] - index++} << width);
     out += count;
     from += count;
