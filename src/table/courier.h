@@ -1,6 +1,6 @@
 // What tables ask of the other nodes of a job. All of it only saves time.
 //
-// Any evaluator may call, from inside a run. A result is what the task enters before it goes on: an
+// Any evaluator may call, from inside a run. A result is what the task enters before it goes on: as a rule an
 // immediate, or a RemoteKind::TableWait, which has no pointers and may be resolved to Value{} at any time.
 #pragma once
 
@@ -26,7 +26,8 @@ enum class Asker : uint8_t {
   kTarget,  // It has awaited its mail.
   kMaker,   // Between the two rounds.
   kMender,  // It would have the sources post again.
-  kMended,  // It has done so.
+  kJoiner,  // That request has come to the node that decides.
+  kMended,  // They have done so.
   // The rest are about a target's past, and give the exchange before in place of a number of blocks. See Note
   // [Spares of the past].
   kHeir,    // It may be in spares, elsewhere.
@@ -48,12 +49,14 @@ class Courier {
   virtual bool has_placed(uint64_t exchange) = 0;
   // The entries are grouped by shard. The wait is for room to post more.
   virtual Value post(const Piece& whole, bool is_last) = 0;
-  // Every block has been posted. The wait is for those on their way. A claim of none waits for the sources
-  // that are posting again.
+  // Every block has been posted. The wait is for those on their way.
   virtual Value await(const Claim& claim) = 0;
   virtual Fate fate(const Claim& claim, Asker asker) = 0;
   // Lends the thunk to the node where it belongs, or gives kNotYet if that is this one.
   virtual Value reroute(Value thunk, const Claim& claim, Asker asker) = 0;
+  // Gives the thunk in which an exchange's sources post again: this one, or one that is under way. It gives
+  // an immediate if they have just done so. See Note [Posting again].
+  virtual Value join(Value round, uint64_t exchange) = 0;
   // See Note [Spares].
   virtual bool wants_spare(uint64_t exchange, Zone zone) = 0;
   // After kNotYet, which is only for a past, the caller tries again.

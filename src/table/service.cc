@@ -85,12 +85,8 @@ uint64_t Service::call(Primitive primitive, uint64_t a, uint64_t b) {
       return box(heap_, place(Value{a}, b & ~kRoleMask, static_cast<Role>(b & kRoleMask)));
     case Primitive::ShardFate:
       return static_cast<uint64_t>(fate(words_of(Value{a})));
-    case Primitive::ShardReroute: {
-      const std::span<const Word> label = words_of(Value{b});
-      return box(heap_, courier_ != nullptr
-                            ? courier_->reroute(Value{a}, claim_of(label), static_cast<Asker>(label[3]))
-                            : kNotYet);
-    }
+    case Primitive::ShardReroute:
+      return box(heap_, reroute(Value{a}, words_of(Value{b})));
     case Primitive::ExchangeOpen:
       return exchanges_.next() * (kRoleMask + 1);
     case Primitive::ExchangeClose:
@@ -178,6 +174,15 @@ Fate Service::fate(std::span<const Word> label) {
                         : courier_->fate(claim_of(label), asker);
   if (fate != Fate::kHere && asker < Asker::kHeir) ++misses_;
   return fate;
+}
+
+// The label is a claim and an Asker.
+Value Service::reroute(Value thunk, std::span<const Word> label) {
+  if (courier_ == nullptr) return kNotYet;
+  const auto asker = static_cast<Asker>(label[3]);
+  if (asker != Asker::kJoiner) return courier_->reroute(thunk, claim_of(label), asker);
+  ++misses_;
+  return courier_->join(thunk, label[0]);
 }
 
 // The label is the exchange, the source's zone, the block's number, its layout, and whether it is the last.

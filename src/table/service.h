@@ -53,6 +53,7 @@ class Service {
   void collect_unless_dear();
   Value place(Value thunks, uint64_t exchange, Role role);
   Fate fate(std::span<const Word> label);
+  Value reroute(Value thunk, std::span<const Word> label);
   Value post(Value entries, Value label);
   void note_level(uint64_t number, uint64_t states);
   Value keep(Value blocks, Value label);

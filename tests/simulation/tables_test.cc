@@ -278,6 +278,40 @@ TEST(Tables, LostMailIsPostedAgainSoon) {
   EXPECT_LT(last_posted_at - lost_at, sched::Letters::kLongestStall / 4);
 }
 
+TEST(Tables, SourcesGoOnPostingAgainIfTheNodeThatAskedForThatDies) {
+  Time struck_at = kNever;
+  Time last_posted_at;
+  std::optional<net::Address> asker;
+  bool is_posting_again = false;
+  const store::Stats stats = puzzle_struck_at(
+      30, 1h,
+      [&](Cluster& cluster) {
+        const net::Address root = cluster.address(cluster.root().value());
+        cluster.network().set_tap([&, root](const net::Address& to, net::Message& message) {
+          ByteWriter again = sched::begin_message(sched::ShardMessage::kAssign);
+          again.byte(static_cast<uint8_t>(table::Role::kAgain));
+          is_posting_again = is_posting_again || message.bytes.starts_with(again.view());
+          const std::string head = sched::Letters::begin(sched::ShardMessage::kLetter, {}, 0);
+          if (!message.bytes.starts_with(head)) return;
+          last_posted_at = cluster.network().now();
+          if (asker || to == root) return;
+          asker = to;
+          message.bytes.at(head.size() + 4) ^= 1;  // In the number of its first piece's exchange.
+        });
+        cluster.run_until_answered(kNever, [&] { return is_posting_again; });
+        ASSERT_TRUE(is_posting_again);
+        cluster.network().crash(asker.value());
+        struck_at = cluster.network().now();
+        for (int turn = 0; turn < 4; ++turn) {
+          cluster.network().run_for(25ms);
+          for (graph::GlobalHeap* heap : cluster.heaps(cluster.root().value())) heap->collect();
+        }
+      },
+      /*slice=*/10ms);
+  EXPECT_EQ(later_runs(stats), 0);
+  EXPECT_LT(last_posted_at - struck_at, 8s);
+}
+
 TEST(Tables, ASlowNodeDoesNotSlowASearch) {
   spdlog::set_level(spdlog::level::off);
   const ScopedSwitch no_race(policy::kRace, false);

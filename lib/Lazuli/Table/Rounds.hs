@@ -44,7 +44,7 @@ data Fate = Here | PostAgain | Elsewhere
   deriving (Enum)
 
 -- | table::Asker.
-data Asker = Source | Target | Maker | Mender | Mended | Heir | Keeper | Idler
+data Asker = Source | Target | Maker | Mender | Joiner | Mended | Heir | Keeper | Idler
   deriving (Enum)
 
 -- | The last number only keeps two questions from being shared.
@@ -389,13 +389,16 @@ mend :: Int -> Far Senders -> Int -> ()
 mend exchange senders tries = sentOn (question Mender exchange rootZone 0 tries) (inTurn 0) (inTurn 1)
   where
     inTurn :: Int -> ()
-    inTurn way = case fateOf asked of
-      PostAgain | Senders depth trie source <- near senders ->
-        let !again = length (sourcesOver (Ticket (exchange + asAgain)) depth (Table depth trie NoLease) source)
-         in fateOf (question Mended exchange rootZone 0 again) `pseq` ()
-      _ -> case mailAwait asked of Box end -> end `pseq` ()
-      where
-        !asked = question Mender exchange rootZone 0 way
+    inTurn way = case shardReroute (postAgain exchange senders way) (question Joiner exchange rootZone 0 way) of
+      Box end -> end `pseq` ()
+
+-- | Its value means nothing. The last number only keeps two rounds from being shared.
+postAgain :: Int -> Far Senders -> Int -> Placement
+{-# NOINLINE postAgain #-}
+postAgain exchange senders way = case near senders of
+  Senders depth trie source ->
+    let !again = length (sourcesOver (Ticket (exchange + asAgain)) depth (Table depth trie NoLease) source)
+     in fateOf (question Mended exchange rootZone way again) `pseq` Placed
 
 -- | Does a target's work on the node that has its mail or gets its spare, once all that can come has come.
 atOwner :: Inbox -> Zone -> (Zone -> a) -> a

@@ -174,7 +174,6 @@ Value ShardCourier::wait_for_room(Value outcome) {
 }
 
 Value ShardCourier::await(const table::Claim& claim) {
-  if (claim.blocks == 0) return wait_for({.claim = claim});
   table::Mailbox& mailbox = machine_.tables().mailbox();
   mailbox.release(claim.exchange, [&](const table::Piece& whole) { mailbox.add(whole); });
   const std::optional<size_t> arrived = mailbox.count(claim);
@@ -510,11 +509,6 @@ bool ShardCourier::is_over(Wait& wait, Time now) {
     if (letters_.has_room()) return true;
     waits_for_room_ = true;
     return false;
-  }
-  if (wait.claim->blocks == 0) {
-    const auto mending = mendings_.find(wait.claim->exchange);
-    return mending == mendings_.end() || mending->second.has_ended ||
-           now >= (wait.deadline = mending->second.until);
   }
   if (wait.deadline == kNever) wait.deadline = now + wait.patience;
   const std::optional<size_t> arrived = machine_.tables().mailbox().count(*wait.claim);

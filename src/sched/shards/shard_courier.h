@@ -107,8 +107,8 @@ class ShardCourier : private table::Courier {
   };
   // The last time that an exchange's sources were made to post again.
   struct Mending {
-    bool has_ended = false;
-    Time until;  // No other begins before.
+    heap::Handle round;  // Until it has ended well.
+    Time rests_until;    // After that.
   };
   // For pieces, for a spare to arrive, or with neither for room to post.
   struct Wait {
@@ -128,6 +128,7 @@ class ShardCourier : private table::Courier {
   Value await(const table::Claim& claim) override;
   table::Fate fate(const table::Claim& claim, table::Asker asker) override;
   Value reroute(Value thunk, const table::Claim& claim, table::Asker asker) override;
+  Value join(Value round, uint64_t exchange) override;
   bool wants_spare(uint64_t exchange, table::Zone zone) override;
   Value keep(uint64_t exchange, table::Spares::Name name, std::span<const table::Run> runs) override;
   void add_lease(Value lease, uint64_t exchange) override;
@@ -155,7 +156,6 @@ class ShardCourier : private table::Courier {
                           const std::shared_ptr<const ShardPlan>& plan);
   void begin(const Round& round, Time now);
   table::Fate fate_of_target(const table::Claim& claim, const OpenExchange* exchange);
-  table::Fate fate_of_mender(uint64_t number, const OpenExchange* exchange);
   net::Peer destination_of(const Stray& stray, const OpenExchange* exchange);
   void send_on(const Stray& stray);
   void on_assign(const net::Peer& from, ByteReader& in, Time now);

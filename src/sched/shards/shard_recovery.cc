@@ -5,8 +5,11 @@
 // hold all that it had sent. So it first has the sources run again, as another round of the same exchange. It
 // lends that request to the exchange's maker, or after a restore to the root, which runs one such round for
 // all that ask. Mail that has come before is dropped as it arrives. If an owner has been lost, the sources
-// post only what that node had received or sent. The round is no thunk that targets share, since it might
-// then be evaluated ahead.
+// post only what that node had received or sent.
+//
+// The round is a thunk, and all that ask wait for it as for any other. So it is as urgent as they are, does
+// not become garbage with the first of them, and a cycle of waits through it is found. Only the courier
+// shares it, since one that targets held might be evaluated ahead.
 //
 // A lost shard's recipe is evaluated by its lender. It only lends the same work to the shard's new owner, and
 // says which node has the spare. So no node takes on all the shards of a lost one.
@@ -24,8 +27,6 @@ using table::Fate;
 
 // A request that comes so soon after a round was made before that had ended.
 constexpr Duration kRest = 900ms;
-// The task that runs a round may be dropped.
-constexpr Duration kLeastLongestRound = 10s;
 constexpr size_t kMostMendings = 64;
 
 }  // namespace
@@ -44,7 +45,8 @@ Fate ShardCourier::fate(const table::Claim& claim, Asker asker) {
     case Asker::kMaker:
       return exchange && !exchange->lost.empty() ? Fate::kPostAgain : Fate::kHere;
     case Asker::kMender:
-      return fate_of_mender(claim.exchange, exchange.get());
+    case Asker::kJoiner:
+      return Fate::kHere;
     case Asker::kHeir:
       return !exchange && (spares_.has_tip(claim.exchange, claim.zone) || spares_.has_lease(claim.exchange))
                  ? Fate::kElsewhere
@@ -60,8 +62,7 @@ Fate ShardCourier::fate(const table::Claim& claim, Asker asker) {
       break;
   }
   const std::scoped_lock lock(mutex_);
-  mendings_[claim.exchange] = {.has_ended = true, .until = clock_.read({}) + kRest};
-  tell_loop();
+  mendings_[claim.exchange] = {.rests_until = clock_.read({}) + kRest};
   return Fate::kHere;
 }
 
@@ -82,18 +83,25 @@ Fate ShardCourier::fate_of_target(const table::Claim& claim, const OpenExchange*
   return arrived ? Fate::kPostAgain : Fate::kHere;
 }
 
-Fate ShardCourier::fate_of_mender(uint64_t number, const OpenExchange* exchange) {
-  constexpr int kRoundsOfPatience = 4;
+Value ShardCourier::join(Value round, uint64_t exchange) {
+  if (!may_spread()) return {};
+  const std::shared_ptr<const OpenExchange> open = find(exchange);
   const Time now = clock_.read({});
+  const auto is_under_way = [&](const Mending& mending) {
+    const Value value = mending.round ? machine_.inspect(mending.round.get()) : Value{};
+    return !value.is_evaluated() && !machine::is_failure(value);
+  };
   const std::scoped_lock lock(mutex_);
-  if (mendings_.size() > kMostMendings)
-    std::erase_if(mendings_, [&](const auto& each) { return each.second.until < now; });
-  Mending& last = mendings_[number];
-  const bool has_new_loss = last.has_ended && exchange != nullptr && !exchange->lost.empty();
-  if (now < last.until && !has_new_loss) return Fate::kHere;
-  const Duration took = exchange == nullptr ? Duration{} : now - exchange->opened_at;
-  last = {.until = now + std::max(kLeastLongestRound, kRoundsOfPatience * took)};
-  return Fate::kPostAgain;
+  if (mendings_.size() > kMostMendings) {
+    std::erase_if(mendings_, [&](const auto& each) {
+      return each.second.rests_until < now && !is_under_way(each.second);
+    });
+  }
+  Mending& last = mendings_[exchange];
+  if (is_under_way(last)) return last.round.get();
+  if (now < last.rests_until && (!open || open->lost.empty())) return {};
+  last = {.round = {machine_.heap(), round}};
+  return round;
 }
 
 Value ShardCourier::reroute(Value thunk, const table::Claim& claim, Asker asker) {
