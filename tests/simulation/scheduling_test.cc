@@ -176,6 +176,27 @@ TEST(Scheduling, ShortRoundsLoseLittleByTryingToSpread) {
   EXPECT_GT(trial.stats().sparks_stolen(), 0);
 }
 
+Program indexes(std::string kind) {
+  return Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/Indexes.hs", {std::move(kind)});
+}
+
+TEST(Indexes, AVectorThatHasGrownIsSealedOnceForAllReaders) {
+  const Program program = indexes("vector");
+  Trial trial(program, 8);
+  trial.finish();
+  EXPECT_EQ(trial.answer(), program.evaluate());
+  EXPECT_GT(store::counter(trial.stats(), "regions"), 0);
+}
+
+TEST(Indexes, AMapWithThunksInItsValuesIsReadRight) {
+  const Program program = indexes("lists");
+  Trial trial(program, 8);
+  trial.finish();
+  EXPECT_EQ(trial.answer(), program.evaluate());
+  EXPECT_GT(trial.stats().sparks_stolen(), 0);
+  aim_below("round trips", trial.stats().fetch_round_trips(), 200);
+}
+
 Program hands(std::string name) {
   return Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/Hands.hs", {std::move(name)});
 }

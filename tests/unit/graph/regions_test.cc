@@ -303,6 +303,30 @@ TEST(Regions, ALookAtTheTopOfEachResultBringsLittleElse) {
   EXPECT_LT(counters(heaps[1]).bytes_sent, kResults * 8192);
 }
 
+TEST(Regions, AnArrayWhoseUnusedRoomHoldsOneThunkIsSealed) {
+  constexpr size_t kUsed = 2000;
+  RegionHeaps heaps(2);
+  const Value array = heaps[0].machine.heap().allocate(Header::make(Kind::Array, 2 * kUsed));
+  std::ranges::fill(array.pointers(), heaps[0].spark({}));
+  for (size_t i = 0; i < kUsed; ++i) heaps[0].machine.heap().write(array.pointer(i), heaps[0].list(1));
+  const auto shared = heaps.share(0, 1, array);
+  for (size_t i = 0; i < kUsed; ++i)
+    ASSERT_EQ(read_list(heaps[1], heaps[1].force(shared.value.get()).pointer(i)), 1);
+  EXPECT_EQ(counters(heaps[0]).regions, 1);
+}
+
+TEST(Regions, ALongListOfMiddlingPartsHasNoRegionForEach) {
+  constexpr size_t kParts = 96;
+  constexpr int64_t kLength = 200;
+  RegionHeaps heaps(2);
+  Value parts = Value::nullary(0);
+  for (size_t part = 0; part < kParts; ++part) parts = heaps[1].pair(heaps[1].list(kLength), parts);
+  heap::Handle rest = result(heaps, 1, parts);
+  for (size_t part = 0; part < kParts; ++part, rest.set(heaps[0].force(rest.get()).pointer(1)))
+    ASSERT_EQ(read_list(heaps[0], heaps[0].force(rest.get()).pointer(0)), kLength);
+  EXPECT_LE(counters(heaps[1]).regions, 2);
+}
+
 // Three nodes have each made many outboxes, with a list for every column.
 class Outboxes : public testing::TestWithParam<std::tuple<Kind, size_t>> {
  protected:
