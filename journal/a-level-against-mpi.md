@@ -27,7 +27,7 @@ The search has 149 million successors, of which 81 million differ within their l
 | Cores asleep | 0.37 | It polls |
 
 So our computing alone takes what MPI takes in all. The function is 1.7 s of one core in C++, 2.1 s there if the states come in the order of a hash, and 3.6 s here, on a crowded machine.
-The rest is branches that check shifts and bounds.
+The difference is probably the branches that check shifts and bounds.
 
 With 24 more cores for the nodes' own threads the job took the same time, and so it did without the emulated link. So **the waits are a chain, and no shortage of cores**. A level of a few thousand states took 10 ms,
 and there are 83 levels. A level passes four hops, of five wake-ups each: the assignment, the spare, its receipt, and the results.
@@ -38,7 +38,7 @@ The machine was crowded, so these are counts, samples, or seconds by `predict` o
 
 | Change | Measure | Before | After |
 | --- | --- | --- | --- |
-| No copy while a table's rounds gain (c5d3cc64, e308f667) | Runs with a copy, on the idle machine | All | 5 of 16 |
+| No copy while a table's rounds gain (c5d3cc64, e308f667) | Runs with a copy, on the idle machine, with the first of these alone | All | 9 of 20 |
 | | Their seconds | 2.42 to 2.48 | 2.38 to 3.90, on a busier host |
 | Hashes are packed and unpacked four at a time (48e72c10) | Samples in packing and unpacking, for each 100 in the function | 24 | 14 |
 | | Samples in all kernels, likewise: `visited`; `puzzle 25` | 124; 260 | 114; 221 |
@@ -72,7 +72,7 @@ Later, half of the owners had dropped their copy of the program's function, and 
 ## What stands in the way
 
 - **1.2 times MPI** allows 1.1 s. The function and the kernels take 0.9, and the nodes 0.6. MPI has no cipher, no second process and no spare, and keeps a mutable table, which could be neither saved nor repaired.
-  Without any wait this design would take about 1.7 times.
+  Without any wait, the same eight cores would need about 1.8 s, which is 1.9 times.
 - **Fewer hops.** A source could start before its target's spare has arrived, if it were lent together with that target. Letters could pass from worker to worker, but a worker is not trusted with the cluster's key.
 - **14 bytes a state.** The runs that are needed take 6.3 bytes and their spares 5.2. The maker's recipes keep its own old levels, which is 1.2. The rest is replaced runs, which wait for the maker's next collection.
 - **Separate machines** go at the pace of the slowest link, and none of this sends fewer bytes.
