@@ -5,13 +5,23 @@ import json
 import threading
 import time
 from concurrent.futures import Future
-from typing import Any, Optional
+from contextlib import suppress
+from typing import Any, Union
 
 from .command import Command, Word, text_of
 from .errors import Error, JobFailed
 
 LEAST_POLL_SECONDS = 0.01
 MOST_POLL_SECONDS = 0.5
+
+Outcome = Union[bytes, Exception, None]  # None if the job was cancelled.
+
+
+def outcome_of(line: "dict[str, Any]") -> Outcome:
+    """From a line of `result --json`."""
+    if line["state"] == "saved":
+        return base64.b64decode(line["output_base64"]) if "output_base64" in line else str(line["output"]).encode()
+    return JobFailed(line["error"], line["failure_kind"]) if line["state"] == "failed" else None
 
 
 class Named:
@@ -74,27 +84,27 @@ class Job(Future[bytes], Named):
         return self
 
     def _read(self) -> None:
+        # A long output comes several times as fast without JSON. But only that waits, and says why a job failed.
+        with suppress(Error):
+            return self._settle(self._command.run("result", self.id))
         line = None
         try:
             for text in self._command.lines("result", "--wait", "--json", self.id):
                 line = json.loads(text)
-                self._settle(line)
+                self._settle(outcome_of(line))
         except Error as error:
             if line is None:
-                self._settle(error=error)
+                self._settle(error)
 
-    def _settle(self, line: "Optional[dict[str, Any]]" = None, error: Optional[Exception] = None) -> None:
-        """From a line of `result --json`. Only the first call counts."""
+    def _settle(self, outcome: Outcome) -> None:
+        """Only the first call counts."""
         with self._settling:
             if self.done():
                 return
-            if line is None:
-                self.set_exception(error)
-            elif line["state"] == "saved":
-                self.set_result(base64.b64decode(line["output_base64"]) if "output_base64" in line
-                                else line["output"].encode())
-            elif line["state"] == "failed":
-                self.set_exception(JobFailed(line["error"], line["failure_kind"]))
+            if isinstance(outcome, bytes):
+                self.set_result(outcome)
+            elif outcome is not None:
+                self.set_exception(outcome)
             else:
                 super().cancel()
                 self.set_running_or_notify_cancel()
@@ -120,10 +130,10 @@ class Sweep(list[Job], Named):
                 line = json.loads(text)
                 row = rows[line["row"] - 1]
                 row.args = row.args or line["args"]
-                row._settle(line)
+                row._settle(outcome_of(line))
         except (Error, OSError) as error:
             for row in rows:
-                row._settle(error=error)
+                row._settle(error)
 
 
 class Watcher:
@@ -156,7 +166,7 @@ class Watcher:
                         job._read()
             except (Error, OSError) as error:
                 for job in jobs:
-                    job._settle(error=error)
+                    job._settle(error)
             with self._lock:
                 self._jobs = [job for job in self._jobs if not job.done()]
                 if not self._jobs:

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "base/freed_pages.h"
 #include "net/socket_transport.h"
 #include "store/chunks.h"
 #include "store/encoding.h"
@@ -125,7 +126,11 @@ class Client::Impl {
   std::atomic<bool> interrupted_ = false;
 };
 
-Client::Client(const net::ClusterConfig& config) : impl_(std::make_unique<Impl>(config)) {}
+Client::Client(const net::ClusterConfig& config) : impl_(std::make_unique<Impl>(config)) {
+  // A transfer frees and allocates several chunks for each one that it moves.
+  keep_freed_pages(32 * kChunkBytes);
+}
+
 Client::~Client() = default;
 
 Hash Client::submit(const Submission& submission) {
