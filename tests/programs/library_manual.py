@@ -70,8 +70,11 @@ def constructor_of(choice: str) -> str:
 
 
 def parts_of(name: str, module: str) -> list[str]:
-    """The methods of a class, or the constructors and fields of a type. The module's own comes first."""
-    everything = "\n".join([source_of(module), *(path.read_text() for path in sorted(LIBRARY.rglob("*.hs")))])
+    """The methods of a class, or the constructors and fields of a type. The module's own comes first, and then
+    those that it imports."""
+    imported = re.findall(r"^import (?:qualified )?([\w.]+)", source_of(module), re.MULTILINE)
+    names = sorted(map(module_name, sorted(LIBRARY.rglob("*.hs"))), key=lambda other: other not in imported)
+    everything = "\n".join(map(source_of, [module, *names]))
     if found := re.search(rf"^class (?:.* => )?{name} [^=\n]*where\n((?:  .*\n)*)", everything, re.MULTILINE):
         return [method for line in re.findall(r"^  (.*?) ::", found[1], re.MULTILINE) for method in line.split(", ")]
     found = re.search(rf"^(?:data|newtype) {name}\b[^=]*=(.*(?:\n  \|.*)*)", everything, re.MULTILINE)
