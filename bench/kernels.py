@@ -20,6 +20,7 @@ from typing import Callable
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 CUBES = REPOSITORY / "examples/Cubes.hs"
+FOR_WASI = ("--target=wasm32-wasi", "-Wl,--stack-first,-z,stack-size=8388608")
 TINY_CALLS = 20_000
 TINY = f"""import Control.Kernel
 import qualified Data.ByteString.Char8 as B
@@ -28,6 +29,11 @@ main = print (sum (map (fst . call) [1 .. {TINY_CALLS} :: Int]))
 """
 
 Formula = list[list[int]]
+
+
+def build_solver(program: Path, *options: str) -> Path:
+    subprocess.run(["clang-19", "-O2", REPOSITORY / "examples/sat.c", "-o", program, *options], check=True)
+    return program
 
 
 def random_formula(variables: int, seed: int) -> Formula:
@@ -117,11 +123,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         if options.wasm is None:
-            options.wasm, options.native = folder / "sat.wasm", folder / "sat"
-            build = ["clang-19", "-O2", str(REPOSITORY / "examples/sat.c"), "-o"]
-            subprocess.run([*build, options.native], check=True)
-            subprocess.run([*build, options.wasm, "--target=wasm32-wasi", "-Wl,--stack-first,-z,stack-size=8388608"],
-                           check=True)
+            options.wasm, options.native = build_solver(folder / "sat.wasm", *FOR_WASI), build_solver(folder / "sat")
         measure(options, folder)
 
 
