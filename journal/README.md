@@ -101,6 +101,7 @@ These cited commits are no longer in the repository: 070e5a6b, 09292ce0, 0add28a
 | [The core of the graph](core-of-the-graph.md) | Parts that see only what they use, and must answer for each event |
 | [Tests and timing](tests-and-timing.md) | Seeds by name, scripted races, and ratios of speed as a report |
 | [Lost nodes](churn.md) | Going back to a snapshot when a repair might lose more |
+| [Waits for lost shards](waits-for-lost-shards.md) | Two deadlines that made a repaired search seem to hang, and the thunk that replaces one |
 | [The race](race.md) | A copy on one node bounds the loss from spreading, against one rule with no copy |
 | [Winning back 0.5.0](winning-back-0.5.0.md) | Four fixes for shared lazy data, and one for lazy lists that lost |
 | [Small gains on one core](small-gains-on-one-core.md) | Cut-offs, short sorts, drafts of maps and `dropWhile`, each timed alone |

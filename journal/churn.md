@@ -147,11 +147,33 @@ The job still had not ended at twice its clean time, and we have not found why. 
 ### Jobs that seemed to hang
 
 Seven of a tester's 308 jobs were still running 90 to 150 s after their faults. We ran six of them again, each with and without faults. All kept printing or ended, and all were about as slow with no fault. Most spill, on nodes of 48 to 96 MB.
+That was not the whole of it: [two others did hang](waits-for-lost-shards.md).
+
+### The cut before a loss came too late
+
+At 0b13b7c3 deaths made `kemeny` take 1.70 times as long, and `bigheap` 1.77. Notices cost `kemeny` 1.43, where they had cost 1.17. That was no regression: the run went from 210 s to 176, and the clean one from 180 to 123.
+
+We read whole runs on four crowded cores. In `kemeny`, 8 of 19 deaths came during the cut that was meant to precede them, and six of those threw away 9 to 10 s each. In `bigheap` it was 2 of 8.
+The cut's margin was a quarter of its expected time, but cuts vary by more than that. An early cut loses only its margin, so that is now up to the cut's whole time, or an eighth of what is unsaved (a5d3076d).
+With it, 1 of 8 deaths of `bigheap` came during a cut, and cost 6 s. This helps only where losses are regular.
+
+| What else a death costs `bigheap`, with 250 to 350 MB a node | Seconds |
+| --- | --- |
+| Until the next run | 0.1 to 0.9 |
+| Loading | 0.6 to 1.5 |
+| Each of one or two cuts | 0.5 to 1.1 |
+| The margin | About 1 |
+| Fetching 100 to 200 MB that the clean run never moves | About 1 |
+| At the first death only: all that came before, since no snapshot has the heap | Up to 15 |
+
+We looked for one slow step in a cut of `kemeny` and in a load of `levels`, and found none. Marking, encoding and packing take about 3 s a gigabyte together, and the rest of the pause was the crowded machine.
+A load is spread over page faults, copies and decryption.
 
 ### What stands in the way
 
 - A silent death is noticed after 2 s, and going back throws those away too. At one every 15 s that alone is 1.15. Only loading the lost part on a survivor would keep them.
 - Snapshots cannot both cost under 3% and protect a heap that grows by 100 MB a second. Such a job pays for its first loss with all its work, or with a repair.
+- With a death every 2 s, `levels` stops once a load, one level and a cut take longer than that. On crowded cores that was at 55 MB a node.
 
 The daily replacement of 1,000 machines has not been shown. `churn_test` has it as a test to run by hand. It takes 5 s for each virtual second, mostly in the nodes' counters.
 After an hour, the clean run had done 600 s and the other 520 s, with six deaths, the root's among them. Both were still committing snapshots, and neither had ended.
