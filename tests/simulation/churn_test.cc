@@ -101,9 +101,9 @@ INSTANTIATE_TEST_SUITE_P(
 
 // By hand: see docs/testing.md.
 TEST(Deaths, DISABLED_OfOneInAThousandNodesEvery86SecondsAddUnderATenth) {
-  const Program program = workload("queens", {"15", "5"});
+  const Program program = workload("queens", {"14", "5"});
   const auto seconds_with = [&](bool has_deaths) {
-    Trial trial(program, 1000, 30ms);
+    Trial trial(program, 1000, 150ms);
     std::mt19937 chance(1);
     int deaths = 0;
     for (; has_deaths && !trial.run_until_answered(trial.network().now() + 86s); ++deaths) {
