@@ -76,3 +76,5 @@ Later, half of the owners had dropped their copy of the program's function, and 
 - **Fewer hops.** A source could start before its target's spare has arrived, if it were lent together with that target. Letters could pass from worker to worker, but a worker is not trusted with the cluster's key.
 - **14 bytes a state.** The runs that are needed take 6.3 bytes and their spares 5.2. The maker's recipes keep its own old levels, which is 1.2. The rest is replaced runs, which wait for the maker's next collection.
 - **Separate machines** go at the pace of the slowest link, and none of this sends fewer bytes.
+- **A slow node, and two sites,** were timed only on the crowded machine. A fourth node with a third of a core gave 0.99 to 1.62 times the time of three, and 0.90 to 1.37 before these changes.
+  On two sites the copy wins, before and after, when the run has made about half of its rounds. I did not find out why the run is then slower than one node.
