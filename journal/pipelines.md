@@ -23,3 +23,8 @@ We did not give that race a Paxos decision, as stored data has. A submission tha
 
 Two separate spaces, a private and a shared one, would have given one user's `t` two series of numbers, and made it ambiguous to its own owner. So every series belongs to a user, and a shared name only points to one of them.
 Names of earlier formats keep their keys, so nothing is rewritten at the upgrade.
+
+## The speed of a copy
+
+The copy first waited for a majority to sync each chunk before it read the next. It now keeps eight under way, as a client or a root does.
+On four crowded cores that hold all three replicas, 300 MB took 8.1 s before and 5.2 s after, in single runs. Uploading the same bytes took 4.7 s.

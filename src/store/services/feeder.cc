@@ -14,6 +14,7 @@ constexpr Duration kTurn = 2s;
 constexpr Duration kLinger = 250ms;
 constexpr Duration kLingerStep = 10ms;
 constexpr size_t kCopiesForEachUser = 2;
+constexpr size_t kChunksUnderWay = 8;
 constexpr size_t kMostQuotedBytes = 1000;
 
 std::string copy_key(const Hash& job, const Feed& feed) {
@@ -42,6 +43,22 @@ Task<std::optional<Manifest>> chunks_of(Quorum& quorum, const DataVersion& copy)
   manifest.set_folder(copy.folder());
   manifest.add_chunks(copy.hash());
   co_return manifest;
+}
+
+Task<> write_chunk(Quorum& quorum, Record chunk, Future<std::optional<StoreError>> written) {
+  try {
+    co_await quorum.write(std::move(chunk));
+    written.set(std::nullopt);
+  } catch (const StoreError& error) {
+    written.set(error);
+  }
+}
+
+Task<> await_writes(std::deque<Future<std::optional<StoreError>>>& writes, size_t most_left) {
+  for (; writes.size() > most_left; writes.pop_front()) {
+    if (const std::optional<StoreError> error = co_await writes.front())
+      throw StoreError(error->kind(), error->what());
+  }
 }
 
 // Down a chain of jobs, each error quotes the first.
@@ -256,7 +273,9 @@ Task<std::optional<DataVersion>> Feeder::make_copy(Job& job, const Feed& feed) {
   copy.set_name(feed.name());
   copy.set_folder(bytes_of(job.id));
   copy.set_size_bytes(manifest->size_bytes());
-  copy.set_hash(co_await store_chunk(job, manifest->SerializeAsString()));
+  Writes writes;
+  copy.set_hash(co_await store_chunk(job, manifest->SerializeAsString(), writes));
+  co_await await_writes(writes, 0);
   co_await quorum_.write(make_record(copy_key(job.id, feed), 0, copy.SerializeAsString()));
   co_return copy;
 }
@@ -320,6 +339,7 @@ Task<std::optional<Manifest>> Feeder::copy_bytes(Job& job, Hash source, const Ma
   };
   Manifest copy;
   std::string rest;
+  Writes writes;
   for (int index = 0; index <= stored.chunks_size(); ++index) {
     const bool is_last = index == stored.chunks_size();
     std::string bytes;
@@ -341,21 +361,23 @@ Task<std::optional<Manifest>> Feeder::copy_bytes(Job& job, Hash source, const Ma
     }
     copy.set_size_bytes(copy.size_bytes() + rest.size() - before);
     while (rest.size() >= (is_last ? kMaxTailBytes + 1 : kChunkBytes)) {
-      copy.add_chunks(co_await store_chunk(job, rest.substr(0, kChunkBytes)));
+      copy.add_chunks(co_await store_chunk(job, rest.substr(0, kChunkBytes), writes));
       rest.erase(0, kChunkBytes);
     }
   }
+  co_await await_writes(writes, 0);
   copy.set_tail(std::move(rest));
   co_return copy;
 }
 
-// Returns its hash.
-Task<std::string> Feeder::store_chunk(Job& job, std::string bytes) {
+// Adds its write to those under way, and returns its hash.
+Task<std::string> Feeder::store_chunk(Job& job, std::string bytes, Writes& writes) {
+  co_await await_writes(writes, kChunksUnderWay - 1);
   if (!job.ended) co_await fail(job, shares_.excess_of(job.id));
   if (job.ended) unavailable("the job has ended");
   Record chunk = chunk_record(job.id, std::move(bytes));
   const std::string hash = chunk.key().substr(chunk.key().size() - sizeof(Hash));
-  co_await quorum_.write(std::move(chunk));
+  executor_.spawn(write_chunk(quorum_, std::move(chunk), writes.emplace_back(executor_)));
   co_return hash;
 }
 

@@ -20,6 +20,7 @@
 // submission that overlaps the deletion can be acknowledged, and then fail for want of its source.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -74,6 +75,7 @@ class Feeder {
     bool ended = false;
   };
   using JobPointer = std::shared_ptr<Job>;
+  using Writes = std::deque<Future<std::optional<StoreError>>>;
 
   [[nodiscard]] const Job* job_needing(const Hash& source) const;
   Task<> follow(JobPointer job);
@@ -87,7 +89,7 @@ class Feeder {
   Task<std::optional<Manifest>> read_source(Job& job, const Feed& feed);
   Task<std::optional<Manifest>> copy_bytes(Job& job, Hash source, const Manifest& stored,
                                            std::optional<uint32_t> file);
-  Task<std::string> store_chunk(Job& job, std::string bytes);
+  Task<std::string> store_chunk(Job& job, std::string bytes, Writes& writes);
   Task<> fail(Job& job, std::optional<Outcome> failure);
 
   Executor& executor_;
