@@ -60,16 +60,13 @@ std::optional<Duration> Scheduler::expected_time(const Group& group) const {
   return group.entered() < 2 || lately == Duration{} ? std::nullopt : std::optional(lately);
 }
 
-// A recursion's sparks differ much, so only a part of the mean at its depth counts. Its maker has also been
+// The mean of a recursion's sparks says little of one, as that of a list's does. But its maker has been
 // working on the other half. Until one of a list has ended, those that are running show the least.
 Duration Scheduler::likely_time(const Group& group) const {
   constexpr int kLopsidedness = 2;
   constexpr int kMakerParts = 16;  // Its half may be the larger, and it may have lost its core.
-  constexpr int kMeanParts = 8;
   const bool is_list = group.size() > 1 || (group.is_borrowed() && group.gone() > 0);
-  if (!is_list)
-    return std::max(tasks_.ran_since(group.stamp()) / (kMakerParts * std::max<int64_t>(group.gone(), 1)),
-                    grains_.mean(group.key()).value_or(Duration{}) / kMeanParts);
+  if (!is_list) return tasks_.ran_since(group.stamp()) / (kMakerParts * std::max<int64_t>(group.gone(), 1));
   if (const std::optional<Duration> each = expected_time(group)) return *each;
   Duration longest{};
   for (size_t evaluator = 0; evaluator < evaluators_.size(); ++evaluator) {
