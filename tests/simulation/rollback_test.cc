@@ -297,7 +297,6 @@ size_t most_sparks_of_a_slow_root_after_its_hand_over(uint64_t seed) {
   return most_sparks;
 }
 
-// About one seed in eight gives it two.
 TEST(Snapshots, ASlowRootThatHasHandedOverIsGivenNoPartAndFewSparksAtATime) {
   size_t most_sparks = 0;
   for (const uint64_t seed : {1, 2, 3, 4, 25, 32, 33})

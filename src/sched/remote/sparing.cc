@@ -191,8 +191,9 @@ size_t Sparing::batch_size(const Group& group, bool is_scattered, const Appetite
   const size_t share = (available + thieves - 1) / thieves;
   size_t least = std::min(appetite.idle, share);
   if (is_hungry && nodes_ > Roster::kLarge) least = std::max(least, available / policy::kLargeRosterParts);
-  // Each batch of those costs a range of every result.
-  if (is_hungry && !is_scattered && group.code() == scheduler_.column_code() && !scheduler_.is_ordered(now))
+  // Each batch of those costs a range of every result. But a slow node must not begin a whole node's share.
+  if (is_hungry && !is_scattered && appetite.slowness <= 1 && group.code() == scheduler_.column_code() &&
+      !scheduler_.is_ordered(now))
     least = std::max(least, available / nodes_);
   const size_t most = std::min((available + 1) / 2, policy::kMaxBatchSparks);
   std::optional<Duration> each = scheduler_.expected_time(group);
