@@ -175,5 +175,32 @@ A load is spread over page faults, copies and decryption.
 - Snapshots cannot both cost under 3% and protect a heap that grows by 100 MB a second. Such a job pays for its first loss with all its work, or with a repair.
 - With a death every 2 s, `levels` stops once a load, one level and a cut take longer than that. On crowded cores that was at 55 MB a node.
 
-The daily replacement of 1,000 machines has not been shown. `churn_test` has it as a test to run by hand. It takes 5 s for each virtual second, mostly in the nodes' counters.
-After an hour, the clean run had done 600 s and the other 520 s, with six deaths, the root's among them. Both were still committing snapshots, and neither had ended.
+## A thousand nodes
+
+`churn_test` has a search on 1,000 simulated nodes, of which one is killed and replaced every 86 s. It is run by hand.
+
+| Run | Virtual seconds | Processor minutes |
+| --- | --- | --- |
+| Clean | 629.9 | 30 |
+| Seven deaths, the root's among them, and seven rollbacks | 654.4 | 36 |
+
+That is 1.04 times as long, where the target is 1.1, and both answers were right. These are single runs, of a build from before 28823c77. The simulator charges nothing for writing or loading a snapshot, and this job's parts are tiny.
+So it shows that the protocol scales, and says nothing of a large heap.
+
+The first attempt had a larger search in shorter slices, and was stopped after an hour, at 600 virtual seconds. The simulator's time goes into messages, so a smaller search hardly makes a virtual second cheaper.
+
+## The cases
+
+These are single runs at 28cfb4a0, on three crowded cores, where the cases ask for three to six idle ones.
+
+| Case | Figure | Limit |
+| --- | --- | --- |
+| A drain while long sparks run | 0.85 | 1.35 |
+| A heap whose root keeps dying | 2.05 | 2.5 |
+| A node that keeps pausing | 1.23 | 1.5 |
+| A spilling job's hand-over | 1.9 s | 10 s |
+| A tree, with a death every 3 s | 1.20 | 1.5 |
+| `levels`, when four of six nodes are drained | **1.19** | 1.1 |
+| Nodes that work once four have joined two | **2.4** | At least 4 |
+
+The last two need six cores, so these runs cannot settle them.

@@ -99,7 +99,7 @@ INSTANTIATE_TEST_SUITE_P(
         Case{"LazyHeap", "bench/workloads/bigheap/Main.hs", {"10000", "6", "1", "5"}, 10ms, 1.5, 1.25}),
     [](const auto& info) { return info.param.name; });
 
-// By hand: see docs/testing.md.
+// It takes over an hour, so run it by hand. journal/churn.md has its figures.
 TEST(Deaths, DISABLED_OfOneInAThousandNodesEvery86SecondsAddUnderATenth) {
   const Program program = workload("queens", {"14", "5"});
   const auto seconds_with = [&](bool has_deaths) {
