@@ -243,3 +243,34 @@ that user's long job 2 to 3% of a core, as it did in `9238bc0`.
 
 Tests that had been given `--node-disk=0` hid that the default wrote 1,570 MB to scan 75 MiB twenty times. It now writes under 100 MiB. Three limits of `9238bc0` are still
 missed, and are expected failures: that one's 75 MiB, 144 bytes for a change to a lazy tree, and 8 times for a short search for a first solution.
+
+## With sweeps, files, pipelines and restores in one record
+
+A second recorder and checker were written from the manual, with no code from `tests/promises`. Four users submit jobs and sweeps with files, kernels, pushed packages, stored data and
+feeds. They also hold, cancel, resume, delete, put and push, through the command line, the Python client and the web page. A fifth is added and revoked again and again.
+Each expected answer is worked out in Python, and not by `eval`.
+
+Restores make the record a tree. Each command belongs to one epoch, and each epoch descends from a backup. A write *must* be visible if it ended before the read began, or before the backup that leads to the read did.
+It *may* be visible if it began before that ended. Every rule is stated in those two relations, so one checker serves for backups that are restored in any order. It noticed each of eleven ways of spoiling a clean record.
+
+Each run had four nodes on four crowded cores, and lasted three to four minutes.
+
+| Commit | Also | Commands | Faults | Jobs and sweeps | Restores | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `0f4d7985` | | 4,396 | 75 | 471 | 4 | 0 |
+| `2f4036e5` | Feeds of 9 to 21 MB; mostly faults of replicas | 2,497 | 63 | 271 | 0 | 0 |
+| `2f4036e5` | Such feeds | 3,499 | 74 | 484 | 5 | 0 |
+| `6d78e77c` | Such feeds | 2,524 | 60 | 310 | 0 | 0 |
+
+The faults were kills, drains, pauses, cuts, and old, empty, full and damaged disks. The record cannot show losses of power, wrong clocks, single thunks, or bad code from a peer.
+
+| Other check | Result |
+| --- | --- |
+| Stores that real builds of `cb4f119`, `c0a3d64`, `9238bc0`, `80d3484f`, `919a7fb4`, `56b48a26` and `0b13b7c3` wrote, singly and in turn, opened at `0258d2eb` | Whole, also once each replica had been emptied, and after a backup and restore |
+| 300 random programs of 60 writes, to files and handles in text and binary mode, as rows of a sweep | The same bytes as under GHC |
+
+The one bug came from reading, and three earlier runs at `0b13b7c3` had missed it. A restore makes version numbers jump, and `data --delete` looked for unfinished puts by counting up from 1. So in a store that
+had ever been restored, `prune` could bring a deleted name back (`b46f4b23`). The script for that bug in a store without a restore had passed all along.
+
+A program that used stored data in eighteen ways gave no wrong answer, but at times seemed to hang. The first guess was the new way of sending stored data. The older build did the same, and so did attached files:
+sparks that read 30,000 slices of 13 MB of byte strings made the root send 1 to 2 GB on nodes of 64 MiB, and 42 MB on nodes of 1 GiB.
