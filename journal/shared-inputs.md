@@ -46,7 +46,7 @@ Rows that are read through `transpose` gained nothing from the fourth change.
 **Pricing a recursion's spark by the mean at its depth.** `ramsey` is uneven because [ballast](placement.md) keeps its large sparks on the root: they take tens of microseconds for each object, but their maker has not yet run for long enough to show it.
 5eec75db also counted an eighth of the mean time at that depth. *r* of a small `ramsey` went from between 0.066 and 0.126 to between 0.064 and 0.070, and that of `resistors` from 0.20 to 0.16.
 
-But on crowded cores the mean probably holds the waits for a core. Later walks of `bigheap` then moved parts of the tree: 5.9 MB in one real run of eight, where the earlier code sent at most 0.13. So it was reverted.
+But on crowded cores the mean probably holds the waits for a core. Later walks of `bigheap` then moved parts of the tree: 4 of 25 real runs sent 3.9 to 12 MB, and none of 57 without it sent over 1.4. So 9f75643b reverts it.
 **The first timing of the fifth blind set was taken with it.** A mean of processor time, for each object of the input, might do.
 
 ## What stands in the way

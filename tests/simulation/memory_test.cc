@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "memo/write_once_table.h"
+#include "simulation/known_bug.h"
 #include "simulation/trial.h"
 #include "store/encoding.h"
 
@@ -69,6 +70,20 @@ TEST(Guesses, EndlessResultsThatNobodyReadsAreNotFetched) {
   EXPECT_EQ(lab.final_answer(), program.evaluate());
   EXPECT_GT(lab.stats().sparks_stolen(), 0);
   EXPECT_LT(lab.stats().graph_bytes_sent(), kMiB);
+}
+
+TEST(Slices, OfLongBytesAreFetchedOnceByANodeThatIsAThirdFull) {
+  const Program program =
+      Program::compile(std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Slices.hs", {});
+  Lab lab(program, 4, 64 * kMiB);
+  constexpr uint64_t kMostBytes = 400 * kMiB;
+  uint64_t sent_bytes = 0;
+  const auto has_sent_too_much = [&] {
+    for (const auto* heap : lab.heaps(lab.root().value_or(0))) sent_bytes = heap->counters().bytes_sent;
+    return sent_bytes >= kMostBytes;
+  };
+  lab.run_until_answered(lab.network().now() + 1h, has_sent_too_much);
+  KNOWN_BUG(EXPECT_LT(sent_bytes, kMostBytes), "sent_bytes");
 }
 
 // user-57 and user-58.
