@@ -44,6 +44,12 @@ These cited commits are no longer in the repository: 070e5a6b, 09292ce0, 0add28a
 | [Snapshots](snapshots.md) | They replace kept work |
 | [Scaling](scaling.md) | What stopped 1,000 nodes on one machine: where sparks run, and kept work |
 | [Many machines](many-machines.md) | A roster that is not sent, and what 16, 64 and 300 machines showed |
+| [Call stacks](call-stacks.md) | The dictionary of `HasCallStack` is the stack |
+| [Stored data by recipe](stored-data-by-recipe.md) | Packets carry the thunk that reads a file, and cold nodes fetch chunks down the job's tree |
+| [Early exits](early-exits.md) | A function's first tests move to its callers, and a cut-off makes no list below it |
+| [A level against MPI](a-level-against-mpi.md) | Where a level's seconds go, and the hidden round trips |
+| [Hints](hints.md) | What each is worth on the shape that it was made for |
+| [Shared inputs](shared-inputs.md) | Why they held up the root |
 | [Timings](timings.md) | The builds behind the figures of the manual, earlier figures, and how measuring misled |
 | [Earlier figures](earlier-figures.md) | What the manual gave at 0.8.0, with each method |
 | [Store](store.md) | Ranked records without a leader, on disks that may come back old or empty |

@@ -155,3 +155,16 @@ On one machine gifts had gained a third. [They are now off](gifts.md) between no
 1. What does a blind set gain on eight separate machines over one? On one machine the nodes share memory bandwidth, and their links cost no cores. That takes eight machines of four cores, and one for the replicas.
 2. What do silent losses of power cost now, for the fifth question's two jobs, on the same sizes of cluster?
 3. Do the changes to tables mend their efficiency from 8 machines to 32, and is the answer of the brief's own heap right? Both need 32 machines of 8 cores, for a few minutes.
+
+### Answers
+
+**1. They gain 1.26, and 1.08 on those that share.** [The manual](../docs/performance.md#new-searches) has the table. Each program ran alone on three or four of the eight machines. One of those was half as fast as the rest, and `domination` met it and one other slow spell, which flatters its gain.
+In the first run, the job's copy on one node won seven of the ten races. The spread runs of `pursuit`, `pegs` and `mutex` spent two to 25 times as long waiting for data as working.
+`pursuit` took 21, 49 and 47 s. We did not see why; a copy that lands on the slow machine would explain it, since nothing moves a copy.
+
+**2. About as much as before.** At 2f4036e5 the tree took 182 s clean, 214 s with 13 deaths and 194 s with three at once. The table took 186, 326 (20 deaths) and 186 s. Every death sent its job back.
+The short jobs ran for the first 120 s of each run. One of the tree's machines was listed as unreachable for over two minutes after its second loss of power, and we did not find out whether the fault was ours.
+
+**3. No, and yes.** On one set of machines, `puzzle 32 undirected` took 27.6, 23.4 and 27.5 s on 32, and 70.9 and 96.9 s on eight. That is an efficiency of 76% by the medians, and 64% against the better run on eight.
+Threads waited nine tenths of the time. The job's copy still held a machine for 3 to 20 s: real links are slow enough that the rounds do not plainly gain at first.
+`Uneven.hs 30 18 1 10` ran to its end in 97 s, with 60 GB live and 21% of the cores at useful work, and `bigheap_check` confirmed its output. `semigroups 50 170` kept 84% of 256 threads at work for 58 s.

@@ -1,5 +1,5 @@
 // Takes the rounds of one run's tables to the shards' owners, and their pieces from owner to owner.
-// docs/tables.md has the design. The calls of table::Courier come from any evaluator, and the rest from the
+// docs/runtime.md has the design. The calls of table::Courier come from any evaluator, and the rest from the
 // loop.
 //
 //     the table's maker          an owner                       another owner
@@ -12,6 +12,44 @@
 //
 // Loans and results are the global heap's, and are repaired as any are. All else may be lost, and every wait
 // here has a deadline.
+//
+// Note [Meetings of tables]
+// - A node's death: unless the job goes back, the sources of the exchange under way post again what that node
+//   had received or sent. The maker lends each lost shard's recipe to a new owner, which loads the spare.
+// - The death of a partner; a move; a restore: a shard of `levels` posts all that it has seen as spares, with
+//   its next level. Other tables are covered by their next round or two.
+// - A second death before then, of a node that had lost its spares: the job goes back to a snapshot. If it
+//   has none, earlier rounds are repeated, which can take longer than the search had.
+// - A broken link: the sources post everything again. Nodes drop what they have already.
+// - A node that joins, or drains: shards go to their new owners at the next round.
+// - A full node: spares go to its disk at three quarters of the limit, and mail at the limit. They are
+//   dropped if that has no room, and the oldest spares whenever it is over half full. Then blocks leave the
+//   heap like any data, and a search reads its old states where they lie on the disk. A run that drops its
+//   sparks has no owners but its root.
+// - A damaged disk: mail or a spare that fails its checksum is missing. A block is lost, and is repaired.
+// - A snapshot: blocks and rounds are saved like any data and loans. Mail and spares are not. After a
+//   restore, the root has the sources of an unfinished exchange post again.
+// - A spark, `runST`, `minimise`: any task may make a table, and several at once. The maker evaluates a round
+//   of 32 shards itself while it is a spark under 0.5 s old, or sparks worth 50 ms wait on its node and
+//   `main` does not wait for it. Shards have their maker's rank, and come before all sparks if `main` waits
+//   for it. The maker holds its mail back until the owners are known. Each exchange has a number of its own,
+//   which is in no result.
+// - A selector, a region: the box is left as a reference by both.
+// - A failure: later shards of the round become garbage, as sparks do. Mail that nobody takes is dropped when
+//   its room is needed.
+//
+// The bounds are:
+//
+// - Letters that a node has not yet filed from one sender: 2 MB.
+// - Letters that wait to be sent: 1/16 of the job's limit on the node, up to 1 GB. Then sources wait.
+// - A wait for mail, without progress: 1 s, and then until every sender has answered or is lost.
+// - A queue or an answer that stands still, though no node is lost: 60 s.
+// - A wait for a spare to arrive; for one to come back; for the nodes, before a job's first round: 1 s, and
+//   more behind many letters; 10 s; 0.2 s.
+// - Mail; spares, in memory: a quarter of the job's limit on the node; an eighth. Twice that if the disk has
+//   no room. Both count against the limit.
+// - Pages of old mail that are kept for the next round: up to four times the largest round's, and an eighth
+//   of the limit. They do not count, and a full node gives them back.
 #pragma once
 
 #include <atomic>
