@@ -1,6 +1,6 @@
 # Going back to a snapshot when a node is lost
 
-In use, since fb5c7e13. The changes under "The table of targets" are in 84a62bad and a27dfdc4.
+**Status:** in use, since fb5c7e13. The changes under "The table of targets" are in 84a62bad and a27dfdc4.
 
 ## The problem
 

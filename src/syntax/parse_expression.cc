@@ -282,7 +282,10 @@ Expr* Parser::parenthesised() {
   if (in_.peek().is(",")) return tuple(position, nullptr);
   if (at_operator() && (!in_.peek().is_word("-") || in_.peek_without_layout(1).is(")"))) {
     Expr* name = infix_operator();
-    if (in_.accept(")")) return name;
+    if (in_.accept(")")) {
+      name->position = position;  // As in GHC's call stacks.
+      return name;
+    }
     Expr* section = node(Form::RightSection, position, {name, operator_chain()});
     in_.expect(")");
     return section;

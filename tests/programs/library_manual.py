@@ -39,6 +39,7 @@ Results differ from GHC's in these places:
 | `runPar` | Fails if any task fails or waits for ever, even one that the result does not need |
 | `==` on `IVar`s of two `runPar`s | May be `True` |
 | A `CallStack` | Has no calls from the library, or from derived instances. A failure shows the first and last 100 |
+| The column of the call `(f) x` | That of `f`, where GHC gives the parenthesis |
 | `HasCallStack` on a method | Holds even in an instance whose own signature leaves it out |
 | A call's `SrcLoc` | The package is `main`, the file has no folder, and the column skips `(`. Reading the end fails |
 | `getProgName` | Always `"Main"` |

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "simulation/known_bug.h"
 #include "simulation/repairs_only.h"
 #include "simulation/scratch_vault.h"
 #include "simulation/trial.h"
@@ -126,6 +127,19 @@ TEST_P(StoredData, OutlivesTheRootThroughASnapshot) {
   EXPECT_EQ(site.finish(), expected_);
   EXPECT_EQ(copies, 0);
   EXPECT_EQ(site.counter("rollbacks"), 1);
+}
+
+TEST(StoredData, IsHeldOnceByANodeThatLoadsSeveralParts) {
+  const Program program = reader("whole");
+  Site site(program, 4);
+  site.run_until_answered(kNever, [&] { return site.snapshots() >= 2; });
+  const size_t survivor = (site.root().value() + 1) % site.size();
+  for (size_t node = 0; node < site.size(); ++node) {
+    if (node != survivor) site.network().crash(site.address(node));
+  }
+  EXPECT_EQ(site.finish(), answer_of(program));
+  EXPECT_EQ(site.counter("rollbacks"), 1);
+  KNOWN_BUG(EXPECT_LT(site.counter("max_node_live_bytes"), 3 * kFileBytes), "max_node_live_bytes");
 }
 
 TEST(StoredData, IsReadAgainByNodesThatAreFull) {

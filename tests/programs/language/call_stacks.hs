@@ -91,3 +91,7 @@ main = do
   mapM_ putStrLn [prettyCallStack made, prettySrcLoc place]
   print (made, popCallStack made, pushCallStack ("lost", place) (freezeCallStack made), place == place)
   print [(srcLocPackage at, srcLocModule at) | (_, at) <- getCallStack stack]
+  mapM_ putStrLn [(<+>) 1 2, 1 <+> 2, (<+> 2) 1]
+
+(<+>) :: HasCallStack => Int -> Int -> String
+_ <+> _ = show [(name, srcLocStartCol at) | (name, at) <- getCallStack callStack]
