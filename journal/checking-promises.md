@@ -261,6 +261,8 @@ Each run had four nodes on four crowded cores, and lasted three to four minutes.
 | `2f4036e5` | Feeds of 9 to 21 MB; mostly faults of replicas | 2,497 | 63 | 271 | 0 | 0 |
 | `2f4036e5` | Such feeds | 3,499 | 74 | 484 | 5 | 0 |
 | `6d78e77c` | Such feeds | 2,524 | 60 | 310 | 0 | 0 |
+| `6d78e77c` | | 3,662 | 58 | 419 | 6 | 0 |
+| `9aa6da1d` | Such feeds | 1,851 | 42 | 221 | 3 | 0 |
 
 The faults were kills, drains, pauses, cuts, and old, empty, full and damaged disks. The record cannot show losses of power, wrong clocks, single thunks, or bad code from a peer.
 
@@ -274,3 +276,5 @@ had ever been restored, `prune` could bring a deleted name back (`b46f4b23`). Th
 
 A program that used stored data in eighteen ways gave no wrong answer, but at times seemed to hang. The first guess was the new way of sending stored data. The older build did the same, and so did attached files:
 sparks that read 30,000 slices of 13 MB of byte strings made the root send 1 to 2 GB on nodes of 64 MiB, and 42 MB on nodes of 1 GiB.
+
+A tester who wrote none of the code read the changes to evaluation since 57073edc, and recorded 383 jobs on real processes under 1,158 faults: kills of nodes, roots and workers, pauses, cut and reset links, drains, holds, resumes, emptied disks and damaged caches of data. No saved result or error differed from that of `lazuli eval` or GHC, and none of 357 results changed when it was read again. The last 134 jobs ran on 2f4036e5, 6d78e77c and f26cbac3, and all ended. Three earlier ones were cancelled unfinished 60 to 90 s after the last fault. One showed that after a restore a reader held a copy of stored data for every node, which b7ecbf0c mends. The other two had the race off and were moving millions of thunks on crowded cores; one was repeated with more time, and ended rightly. Also right: 70 jobs and rows that gave one name to different bytes, while sources were deleted and nodes killed, and 102 generated programs against GHC. Replicas were not faulted in these runs.
