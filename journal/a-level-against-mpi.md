@@ -78,3 +78,7 @@ Later, half of the owners had dropped their copy of the program's function, and 
 - **Separate machines** go at the pace of the slowest link, and none of this sends fewer bytes.
 - **A slow node, and two sites,** were timed only on the crowded machine. A fourth node with a third of a core gave 0.99 to 1.62 times the time of three, and 0.90 to 1.37 before these changes.
   On two sites the copy wins, before and after, when the run has made about half of its rounds. I did not find out why the run is then slower than one node.
+
+## On an idle machine
+
+At 0258d2eb, twelve runs took 2.20 to 2.68 s, with a median of 2.44, and none started a copy. MPI took 0.88 to 1.49 s in turn with them, with a median of 1.07. So the changes above did not move this search's time, which had been 2.45 s.
