@@ -9,6 +9,8 @@ namespace {
 
 using enum Primitive;
 
+constexpr int64_t kMostStep = int64_t{1} << 48;  // So that no sum of steps overflows.
+
 Term value_of(const Atom& atom, const Terms& terms) {
   const auto found = atom.is_local() ? terms.find(atom.as_local()) : terms.end();
   return found != terms.end() ? found->second : Term{atom};
@@ -70,14 +72,16 @@ void Rounds::walk(Label label, Path path) {
 
 void Rounds::branch(const Instruction& test, const Path& path) {
   const auto is_inside = [&](Label target) { return std::ranges::binary_search(loop_.nodes, target); };
-  if (test.cases.size() == 1 && test.cases[0] <= 1 &&
-      is_inside(test.targets[0]) != is_inside(test.targets[1])) {
+  const Term subject = value_of(test.args[0], path.terms);
+  if (test.cases.size() == 1 && is_inside(test.targets[0]) != is_inside(test.targets[1])) {
     const size_t way = is_inside(test.targets[0]) ? 0 : 1;
-    if (limit(test.args[0], way != test.cases[0], out_.procedure().nodes[test.targets[1 - way]].is_cold,
-              path))
+    if (std::optional<Limit> bound = as_limit(subject, test.cases[0], way == 0)) {
+      bound->is_check = out_.procedure().nodes[test.targets[1 - way]].is_cold;
+      limits.push_back(*bound);
       return go(test.targets[way], path);
+    }
   }
-  const Atom word = lanes(value_of(test.args[0], path.terms));
+  const Atom word = lanes(subject);
   Atom rest = path.mask.value_or(Atom::number(1));
   for (size_t way = 0; way < test.targets.size(); ++way) {
     Atom mask = rest;
@@ -94,25 +98,21 @@ void Rounds::branch(const Instruction& test, const Path& path) {
   }
 }
 
-// Whether the guards can count the rounds that pass this test.
-bool Rounds::limit(const Atom& condition, bool stays_if, bool is_check, const Path& path) {
-  const Term value = value_of(condition, path.terms);
-  if (value.is_constant()) {
-    limits.push_back({stays_if ? Ne : Eq, value, {Atom::number(0)}, is_check});
-    return true;
-  }
-  const auto found = comparisons_.find(value.atom.as_local());
-  if (!value.has_lanes || !value.atom.is_local() || found == comparisons_.end()) return false;
+// That the subject is the number, or that it is not, if the guards can count the rounds in which that holds.
+// Only a comparison's result is known to be 0 or 1.
+std::optional<Limit> Rounds::as_limit(const Term& subject, uint64_t number, bool is_equal) const {
+  if (subject.is_constant()) return Limit{is_equal ? Eq : Ne, subject, {Atom::number(number)}};
+  if (!subject.has_lanes || !subject.atom.is_local() || number > 1) return std::nullopt;
+  const auto found = comparisons_.find(subject.atom.as_local());
+  if (found == comparisons_.end()) return std::nullopt;
   Limit bound = found->second;
-  if (!stays_if) bound = {opposite(bound.relation), bound.right, bound.left};
-  bound.is_check = is_check;
+  if (is_equal != (number == 1)) bound = {opposite(bound.relation), bound.right, bound.left};
   if (bound.left.has_lanes || bound.right.has_lanes || (bound.left.step != 0 && bound.right.step != 0))
-    return false;
+    return std::nullopt;
   const int64_t closing = bound.left.step - bound.right.step;
   const bool may_fall = bound.relation == Ne || (bound.relation == LtUnsigned && bound.right.step == 0);
-  if (bound.relation == Eq || (closing != 1 && !(closing == -1 && may_fall))) return false;
-  limits.push_back(bound);
-  return true;
+  if (bound.relation == Eq || (closing != 1 && !(closing == -1 && may_fall))) return std::nullopt;
+  return bound;
 }
 
 void Rounds::go(Label target, const Path& path) {
@@ -151,6 +151,7 @@ Term Rounds::primitive(const Instruction& step, const Path& path) {
     return left;
   }
   if (is_linear || (left.is_constant() && right.is_constant())) {
+    if (std::max(std::abs(left.step), std::abs(right.step)) > kMostStep) return refuse();
     Instruction copy = step;
     copy.args[0] = first(left);
     copy.args.back() = first(right);

@@ -70,7 +70,7 @@ class Rounds {
 
   void walk(Label label, Path path);
   void branch(const Instruction& test, const Path& path);
-  bool limit(const Atom& condition, bool stays_if, bool is_check, const Path& path);
+  [[nodiscard]] std::optional<Limit> as_limit(const Term& subject, uint64_t number, bool is_equal) const;
   void go(Label target, const Path& path);
   Term primitive(const Instruction& step, const Path& path);
   Term access(const Instruction& step, const Path& path);

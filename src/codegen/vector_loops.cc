@@ -67,7 +67,9 @@ class Vectoriser {
     const bool is_possible =
         rounds.is_possible && std::ranges::all_of(start, [&](const auto& carried) {
           const auto& [local, term] = carried;
-          return !term.total || (rounds.end[local].total == local && rounds.totals.contains(local));
+          if (term.total) return rounds.end[local].total == local && rounds.totals.contains(local);
+          // The trial has only guessed this.
+          return rounds.end[local] == Term{term.atom, static_cast<uint64_t>(term.step), term.step};
         });
     if (!is_possible) return out_.jump(head_);
     const Atom room = count_rounds(rounds);
