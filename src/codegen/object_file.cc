@@ -42,14 +42,24 @@ Fixup::Form form_of(uint32_t type) {
   }
 }
 
+bool is_constant(StackMap::LocationKind kind) {
+  return kind == StackMap::LocationKind::Constant || kind == StackMap::LocationKind::ConstantIndex;
+}
+
 code::CallSite call_site(const StackMap::RecordAccessor& record, uint64_t frame_bytes,
                          const Procedure& procedure) {
   if (frame_bytes / sizeof(uint64_t) > UINT16_MAX) throw Error("a function is too large to compile");
   code::CallSite site{record.getInstructionOffset(), static_cast<uint32_t>(frame_bytes / sizeof(uint64_t))};
+  // The third location counts the operands that come before the roots: the thunk, and then the slots. Neither
+  // is ever a constant, but in a call that LLVM has found dead, and kept.
+  const unsigned apart = record.getLocation(2).getSmallConstant();
+  for (unsigned i = 0; i < apart; ++i) {
+    if (is_constant(record.getLocation(3 + i).getKind())) return site;
+  }
   bool has_slots = false;
   for (const auto& location : record.locations()) {
     const StackMap::LocationKind kind = location.getKind();
-    if (kind == StackMap::LocationKind::Constant || kind == StackMap::LocationKind::ConstantIndex) continue;
+    if (is_constant(kind)) continue;
     LAZULI_CHECK(kind != StackMap::LocationKind::Register &&
                  location.getDwarfRegNum() == kStackPointerRegister);
     const size_t word = location.getOffset() / sizeof(uint64_t);
@@ -62,8 +72,7 @@ code::CallSite call_site(const StackMap::RecordAccessor& record, uint64_t frame_
     has_slots = true;
   }
   LAZULI_CHECK(has_slots == (record.getID() >= kFirstSlotsId));
-  // The third location counts the operands that come before the roots.
-  if (record.getLocation(2).getSmallConstant() > (has_slots ? 1 : 0)) site.thunk = site.roots.front();
+  if (apart > (has_slots ? 1 : 0)) site.thunk = site.roots.at(0);
   std::ranges::sort(site.roots);
   site.roots.erase(std::ranges::unique(site.roots).begin(), site.roots.end());
   site.only_updates = record.getID() == kOnlyUpdatesId && site.roots.size() == 1;
