@@ -1,14 +1,15 @@
 // The contract between a kernel's machine code, which src/wasm makes, and the Call that runs it. Change
 // code::kBlockVersion with any change to it, or to the order of the imports in wasi.h.
 //
-//   | guard | native stack, growing down | globals | Context | memory, open up to its size | closed |
+//   | guard | native stack: see stack.h  | globals | Context | memory, open up to its size | closed |
 //   '---------------------- kStackBytes, aligned ------------'---------- kReachBytes ---------------'
 //
 // Every function takes the address of the memory and a budget, and then its own parameters. An access adds
 // two unsigned 32-bit numbers to that address, so it cannot leave kReachBytes, and needs no check.
 //
 // A function that calls takes its cost off the budget, and traps if that leaves less than nothing. The cost
-// counts the values that it can hold, so it depends on the module alone.
+// counts the values that it can hold, and is raised if its frame has over kFrameBytesPerCost for each. It is
+// in the code, so a call traps at the same depth on every machine, and the stack cannot reach the guard.
 //
 // For all else, code writes a request and its words into the Context, and calls Context::suspend, which keeps
 // every register. So does each loop, and each function that calls, while abi::Registers::heap_limit is 0.
@@ -24,9 +25,11 @@ inline constexpr uint64_t kPageBytes = uint64_t{64} << 10;
 inline constexpr uint64_t kMostPages = uint64_t{1} << 16;
 inline constexpr uint64_t kReachBytes = (uint64_t{8} << 30) + kPageBytes;
 inline constexpr uint64_t kStackBytes = uint64_t{1} << 30;  // Also in switch.S.
-// Frames would have to be 16 times their cost in words to reach the guard.
 inline constexpr uint32_t kBudget = 1 << 23;
 inline constexpr uint32_t kCostOfFrame = 8;
+inline constexpr uint64_t kFrameBytesPerCost = 16;
+// A call's arguments and return address take at most 8 more. The other half is for the last frame.
+static_assert(kBudget * (kFrameBytesPerCost + 8) <= kStackBytes / 2);
 inline constexpr size_t kMostGlobals = 1000;
 // A longer copy or fill is a request, and is done in parts of this size.
 inline constexpr uint32_t kPartBytes = 1 << 20;

@@ -3,13 +3,15 @@
 #include <sys/mman.h>
 #include <ucontext.h>
 
-#include <algorithm>
+#include <array>
 #include <atomic>
 #include <csignal>
 #include <cstring>
+#include <memory>
 #include <mutex>
 #include <utility>
 
+#include "base/error.h"
 #include "base/memory.h"
 #include "heap/region.h"
 
@@ -19,9 +21,9 @@ extern "C" void lazuli_kernel_suspend();
 namespace lazuli::kernel {
 namespace {
 
-constexpr size_t kSmallPageBytes = 4096;
-constexpr size_t kHugePageBytes = size_t{2} << 20;
 constexpr size_t kKeptStackBytes = size_t{256} << 10;
+constexpr size_t kSignalStackBytes = size_t{256} << 10;
+constexpr uint64_t kStackIsRefused = UINT64_MAX;  // In place of a request.
 
 // What lazuli_kernel_resume takes from the stack.
 struct FirstFrame {
@@ -38,10 +40,22 @@ static_assert(sizeof(Context) % 16 == 0 && kStackBytes == 0x3fffffff + 1);
 constinit thread_local Arena* running = nullptr;
 struct sigaction former_action;
 
-// Any other fault comes again, and then has its usual effect. So does one on a page that the system will not
-// open.
+// Ends the running call. Its stack is of no more use, and may have no room.
+void leave_with(uint64_t request, void* state) {
+  greg_t* const registers = static_cast<ucontext_t*>(state)->uc_mcontext.gregs;
+  running->context().request = request;
+  registers[REG_RSP] = reinterpret_cast<greg_t>(&running->context());
+  registers[REG_RIP] = reinterpret_cast<greg_t>(&lazuli_kernel_suspend);
+}
+
+// Any other fault comes again, and then has its usual effect. So does one on a page of the memory that the
+// system will not open.
 void on_fault(int number, siginfo_t* fault, void* state) {
   if (fault->si_code <= 0) __builtin_trap();  // Another process has sent it.
+  if (running != nullptr && running->stack().can_open(fault->si_addr)) {
+    if (!running->stack().open(fault->si_addr)) leave_with(kStackIsRefused, state);
+    return;
+  }
   const uint64_t address = running == nullptr ? kReachBytes
                                               : reinterpret_cast<uintptr_t>(fault->si_addr) -
                                                     reinterpret_cast<uintptr_t>(running->memory());
@@ -49,16 +63,37 @@ void on_fault(int number, siginfo_t* fault, void* state) {
     if (address >= kReachBytes || !running->pages().open(address)) sigaction(number, &former_action, nullptr);
     return;
   }
-  running->context().request = static_cast<uint64_t>(Request::kTrap);
   running->context().words[0] = static_cast<uint64_t>(Trap::kAccess);
-  static_cast<ucontext_t*>(state)->uc_mcontext.gregs[REG_RIP] =
-      reinterpret_cast<greg_t>(&lazuli_kernel_suspend);
+  leave_with(static_cast<uint64_t>(Request::kTrap), state);
 }
+
+// For the handler, on a thread that has none. It cannot run on the stack that it is to open.
+class SignalStack {
+ public:
+  SignalStack() {
+    stack_t stack{};
+    LAZULI_CHECK(sigaltstack(nullptr, &stack) == 0);
+    if ((stack.ss_flags & SS_DISABLE) == 0) return;
+    bytes_ = std::make_unique_for_overwrite<std::array<char, kSignalStackBytes>>();
+    stack = {bytes_->data(), 0, bytes_->size()};
+    LAZULI_CHECK(sigaltstack(&stack, nullptr) == 0);
+  }
+  SignalStack(const SignalStack&) = delete;
+  SignalStack& operator=(const SignalStack&) = delete;
+  ~SignalStack() {
+    const stack_t none{.ss_flags = SS_DISABLE};
+    if (bytes_) sigaltstack(&none, nullptr);
+  }
+
+ private:
+  std::unique_ptr<std::array<char, kSignalStackBytes>> bytes_;
+};
 
 // Evaluators block all signals.
 void catch_faults_of_this_thread() {
   static constinit thread_local bool catches = false;
   if (std::exchange(catches, true)) return;
+  static thread_local const SignalStack stack;
   static std::once_flag handled;
   std::call_once(handled, [] {
     struct sigaction action{};
@@ -90,10 +125,6 @@ char* reserve() {
   // A snapshot's writer has no use for it, and would take long to fork.
   madvise(start, kStackBytes + kReachBytes, MADV_DONTFORK);
   madvise(start, kStackBytes + kReachBytes, MADV_NOHUGEPAGE);
-  if (mprotect(start + kHugePageBytes, kStackBytes - kHugePageBytes, PROT_READ | PROT_WRITE) != 0) {
-    munmap(start, kStackBytes + kReachBytes);
-    refused(kStackBytes);
-  }
   return start + kStackBytes;
 }
 
@@ -111,14 +142,16 @@ Arena::Visit::~Visit() {
 }
 
 Arena::Arena() : memory_(reserve()) {
+  if (!stack_.open(reinterpret_cast<FirstFrame*>(&context()) - 1)) {
+    munmap(memory_ - kStackBytes, kStackBytes + kReachBytes);
+    refused(kStackBytes);
+  }
   context().move = std::memmove;
   context().fill = std::memset;
   context().suspend = lazuli_kernel_suspend;
 }
 
 Arena::~Arena() { munmap(memory_ - kStackBytes, kStackBytes + kReachBytes); }
-
-size_t Arena::stack_bytes() const { return memory_ - static_cast<char*>(context().own_stack); }
 
 void Arena::resize(uint64_t bytes) {
   if (!pages_.resize(bytes)) refused(bytes);
@@ -138,14 +171,12 @@ void Arena::start(uintptr_t entry) {
 void Arena::resume() {
   context().request = static_cast<uint64_t>(Request::kPause);
   lazuli_kernel_resume(memory_);
+  if (context().request == kStackIsRefused) refused(stack_.open_bytes());
 }
 
 void Arena::clear() {
   pages_.clear();
-  // A stack that has passed this page has almost surely left a return address in it.
-  const auto* const page = reinterpret_cast<uint64_t*>(memory_ - kKeptStackBytes - kSmallPageBytes);
-  if (std::any_of(page, page + kSmallPageBytes / sizeof *page, std::identity()))
-    madvise(memory_ - kStackBytes, kStackBytes - kKeptStackBytes, MADV_DONTNEED);
+  stack_.close_below(memory_ - kKeptStackBytes);
 }
 
 }  // namespace lazuli::kernel

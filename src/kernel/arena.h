@@ -7,6 +7,7 @@
 
 #include "kernel/abi.h"
 #include "kernel/pages.h"
+#include "kernel/stack.h"
 
 namespace lazuli::kernel {
 
@@ -21,7 +22,7 @@ class Arena {
     ~Visit();
   };
 
-  // This and resize() throw heap::OutOfMemory if the system refuses them.
+  // This, resize() and resume() throw heap::OutOfMemory if the system refuses them.
   Arena();
   Arena(const Arena&) = delete;
   Arena& operator=(const Arena&) = delete;
@@ -29,8 +30,8 @@ class Arena {
 
   [[nodiscard]] char* memory() const { return memory_; }
   [[nodiscard]] Context& context() const { return reinterpret_cast<Context*>(memory_)[-1]; }
-  [[nodiscard]] size_t stack_bytes() const;
   Pages& pages() { return pages_; }
+  Stack& stack() { return stack_; }
 
   // Any access from there on is a trap. It may shrink only while all is zero.
   void resize(uint64_t bytes);
@@ -44,6 +45,7 @@ class Arena {
  private:
   char* memory_;
   Pages pages_{memory_};
+  Stack stack_{memory_};
 };
 
 }  // namespace lazuli::kernel

@@ -99,11 +99,21 @@ std::optional<int32_t> Call::step(const Wasi::Given& given) {
     if (is_served_) arena_->resume();
     is_served_ = serve(given);
   } while (is_served_ && !exit_code_ && arena_->context().request != static_cast<uint64_t>(Request::kPause));
+  if (!exit_code_) trim_stack();
   return exit_code_;
 }
 
+// A paused call may wait for long. But one that keeps going deep would pay for its pages again after each
+// step, so each trim doubles the steps until the next.
+void Call::trim_stack() {
+  if (++steps_since_trim_ < steps_between_trims_ || !arena_->stack().close_below(arena_->context().own_stack))
+    return;
+  steps_since_trim_ = 0;
+  steps_between_trims_ *= 2;
+}
+
 size_t Call::bytes() const {
-  return arena_->context().memory_bytes + arena_->stack_bytes() + wasi_.output().size();
+  return arena_->context().memory_bytes + arena_->stack().open_bytes() + wasi_.output().size();
 }
 
 std::unique_ptr<Arena> Call::take_arena() {

@@ -40,12 +40,15 @@ class Call {
   uint32_t grow(uint64_t pages);
   // Returns false if it has done only a part.
   bool serve(const Wasi::Given& given);
+  void trim_stack();
 
   const char* image_;
   Head head_;
   Limits limits_;
   std::unique_ptr<Arena> arena_;
   Wasi wasi_;
+  uint64_t steps_since_trim_ = 0;
+  uint64_t steps_between_trims_ = 1;
   bool has_begun_ = false;
   bool is_served_ = true;
   std::optional<int32_t> exit_code_;

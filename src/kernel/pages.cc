@@ -50,7 +50,8 @@ bool Pages::open(uint64_t address) {
   if (is_dense()) return false;
   if (open_count_ == kMostSparsePages) return become_dense();
   const uint64_t page = open_[open_count_++] = address / kPageBytes * kPageBytes;
-  return protect(page, page + kPageBytes, kOpen);
+  // The system limits a process's mappings. This makes two more, and dense pages are just one.
+  return protect(page, page + kPageBytes, kOpen) || become_dense();
 }
 
 void Pages::use_huge_pages() {

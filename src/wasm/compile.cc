@@ -2,6 +2,8 @@
 
 #include <absl/strings/escaping.h>
 #include <llvm/Analysis/TargetTransformInfo.h>
+#include <llvm/IR/DiagnosticHandler.h>
+#include <llvm/IR/DiagnosticInfo.h>
 #include <llvm/IR/LegacyPassManager.h>
 #include <llvm/IR/Module.h>
 #include <llvm/Support/Threading.h>
@@ -74,19 +76,47 @@ void tidy(llvm::Module& code, llvm::TargetMachine& machine) {
   passes.run(code);
 }
 
-std::vector<MachineCode> compile_batch(const Module& module, const Batch& batch,
-                                       llvm::TargetMachine& machine) {
+// Takes LLVM's reports of frames that are larger than their functions' costs cover.
+struct LargeFrames : llvm::DiagnosticHandler {
+  explicit LargeFrames(std::vector<uint64_t>& by_number) : bytes(by_number) {}
+
+  bool handleDiagnostics(const llvm::DiagnosticInfo& report) override {
+    const auto* const frame = llvm::dyn_cast<llvm::DiagnosticInfoStackSize>(&report);
+    if (frame == nullptr) return false;
+    bytes.at(std::stoul(frame->getFunction().getName().drop_front().str())) = frame->getStackSize();
+    return true;
+  }
+
+  std::vector<uint64_t>& bytes;
+};
+
+// Gives an object file. It is fit to run only if `frame_bytes` stays as it is.
+std::string write_batch(const Module& module, const Batch& batch, llvm::TargetMachine& machine,
+                        std::vector<uint64_t>& frame_bytes) {
   llvm::LLVMContext context;
   context.setDiscardValueNames(true);
+  context.setDiagnosticHandler(std::make_unique<LargeFrames>(frame_bytes));
   llvm::Module code("kernel", context);
   code.setTargetTriple(machine.getTargetTriple().str());
   code.setDataLayout(machine.createDataLayout());
-  for (size_t i = 0; i < batch.size(); ++i) translate(module, batch[i], code, i);
+  for (size_t i = 0; i < batch.size(); ++i) translate(module, batch[i], code, i, frame_bytes[i]);
   codegen::verify(code);
   tidy(code, machine);
-  // They have no frames for the collector.
-  const std::vector<const codegen::Procedure*> sources(batch.size());
-  return codegen::read_object_file(codegen::write_code(machine, code, /*as_text=*/false), sources);
+  return codegen::write_code(machine, code, /*as_text=*/false);
+}
+
+// LLVM may keep more values in a frame than the module names. That function is compiled again at a higher
+// cost.
+std::vector<MachineCode> compile_batch(const Module& module, const Batch& batch,
+                                       llvm::TargetMachine& machine) {
+  std::vector<uint64_t> frame_bytes(batch.size());
+  while (true) {
+    const std::vector<uint64_t> covered = frame_bytes;
+    const std::string object = write_batch(module, batch, machine, frame_bytes);
+    // They have no frames for the collector.
+    if (frame_bytes == covered)
+      return codegen::read_object_file(object, std::vector<const codegen::Procedure*>(batch.size()));
+  }
 }
 
 // By symbol. Of several refusals, it gives that of the first batch.

@@ -30,13 +30,21 @@ void require_valid(bool condition) {
   if (!condition) throw Error("is not valid WebAssembly");
 }
 
+// Several results are passed as integers. Of floats, some would go through x87 registers, which change NaNs.
+llvm::Type* as_one_of_several(llvm::Type* result) {
+  return llvm::Type::getIntNTy(result->getContext(), result->getPrimitiveSizeInBits());
+}
+
 llvm::FunctionType* function_type(llvm::LLVMContext& context, const wabt::FuncSignature& signature) {
   std::vector<llvm::Type*> parameters{llvm::PointerType::get(context, 0), llvm::Type::getInt32Ty(context)};
   for (const wabt::Type type : signature.param_types) parameters.push_back(to_llvm(context, type));
   std::vector<llvm::Type*> results;
   for (const wabt::Type type : signature.result_types) results.push_back(to_llvm(context, type));
   llvm::Type* result = results.empty() ? llvm::Type::getVoidTy(context) : results[0];
-  if (results.size() > 1) result = llvm::StructType::get(context, results);
+  if (results.size() > 1) {
+    std::ranges::transform(results, results.begin(), as_one_of_several);
+    result = llvm::StructType::get(context, results);
+  }
   return llvm::FunctionType::get(result, parameters, /*isVarArg=*/false);
 }
 
@@ -76,7 +84,7 @@ class Translator {
   Translator(const Module& module, llvm::Function& function)
       : module_(module), function_(function), out_(function) {}
 
-  void write_function(const wabt::Func& source) {
+  void write_function(const wabt::Func& source, uint64_t frame_bytes) {
     for (llvm::Argument& argument : llvm::drop_begin(function_.args(), kOwnParameters)) add_local(&argument);
     for (const wabt::Type type : source.local_types)
       add_local(llvm::Constant::getNullValue(out_.type_of(type)));
@@ -87,6 +95,7 @@ class Translator {
     write_body(source.exprs, end, end, 0);
     land(end);
     if (stack_.size() > 1) {
+      for (Value*& result : stack_) result = out_.CreateBitCast(result, as_one_of_several(result->getType()));
       out_.CreateAggregateRet(stack_.data(), stack_.size());
     } else {
       stack_.empty() ? out_.CreateRetVoid() : out_.CreateRet(stack_[0]);
@@ -94,7 +103,10 @@ class Translator {
 
     out_.SetInsertPoint(budget_->getParent());
     if (makes_calls_) {
-      budget_->setOperand(1, out_.getInt32(kernel::kCostOfFrame + locals_.size() + most_operands_));
+      const uint64_t cost = std::max(kernel::kCostOfFrame + locals_.size() + most_operands_,
+                                     llvm::divideCeil(frame_bytes, kernel::kFrameBytesPerCost));
+      budget_->setOperand(1, out_.getInt32(std::min<uint64_t>(cost, kernel::kBudget + 1)));
+      function_.addFnAttr("warn-stack-size", std::to_string(cost * kernel::kFrameBytesPerCost));
       out_.trap_if(out_.CreateIsNeg(budget_), Trap::kDepth);
       out_.pause_if_wanted();
     }
@@ -216,15 +228,17 @@ class Translator {
     for (uint32_t i = 0; i < targets.size(); ++i) cases->addCase(out_.getInt32(i), targets[i]);
   }
 
-  void write_call(llvm::FunctionType* type, Value* callee) {
+  void write_call(const wabt::FuncSignature& signature, Value* callee) {
+    llvm::FunctionType* const type = function_type(out_.getContext(), signature);
     makes_calls_ = true;
     std::vector<Value*> arguments{out_.memory(), budget_};
     arguments.resize(type->getNumParams());
     for (unsigned i = type->getNumParams(); i-- > kOwnParameters;) arguments[i] = pop(type->getParamType(i));
     Value* const result = out_.CreateCall(type, callee, arguments);
-    if (!result->getType()->isStructTy()) return result->getType()->isVoidTy() ? void() : push(result);
-    for (unsigned i = 0; i < result->getType()->getStructNumElements(); ++i)
-      push(out_.CreateExtractValue(result, i));
+    const wabt::TypeVector& results = signature.result_types;
+    if (results.size() == 1) return push(result);
+    for (unsigned i = 0; i < results.size(); ++i)
+      push(out_.CreateBitCast(out_.CreateExtractValue(result, i), out_.type_of(results[i])));
   }
 
   void write_indirect_call(const wabt::FuncSignature& signature) {
@@ -242,7 +256,7 @@ class Translator {
     out_.trap_if(out_.CreateICmpUGE(index, out_.getInt32(module_.table().size())), Trap::kIndirectCall);
     out_.trap_if(out_.CreateICmpNE(field(0), out_.getInt32(module_.signature(signature))),
                  Trap::kIndirectCall);
-    write_call(function_type(out_.getContext(), signature), out_.CreateIntToPtr(field(1), out_.getPtrTy()));
+    write_call(signature, out_.CreateIntToPtr(field(1), out_.getPtrTy()));
   }
 
   void write_global_get(uint32_t index) {
@@ -364,9 +378,9 @@ class Translator {
       case ExprType::BrIf:
         return write_branch_if(cast<wabt::BrIfExpr>(&code)->var);
       case ExprType::Call: {
-        llvm::Function* const callee =
-            declare(*function_.getParent(), module_, cast<wabt::CallExpr>(&code)->var.index());
-        return write_call(callee->getFunctionType(), callee);
+        const uint32_t callee = cast<wabt::CallExpr>(&code)->var.index();
+        return write_call(module_.tree().funcs.at(callee)->decl.sig,
+                          declare(*function_.getParent(), module_, callee));
       }
       case ExprType::CallIndirect:
         return write_indirect_call(cast<wabt::CallIndirectExpr>(&code)->decl.sig);
@@ -425,7 +439,8 @@ class Translator {
 
 }  // namespace
 
-void translate(const Module& module, uint32_t symbol, llvm::Module& into, size_t number) {
+void translate(const Module& module, uint32_t symbol, llvm::Module& into, size_t number,
+               uint64_t frame_bytes) {
   const wabt::Func* const source = symbol == entry_symbol(module) ? nullptr : module.tree().funcs.at(symbol);
   llvm::Function& function = *llvm::Function::Create(
       function_type(into.getContext(), source == nullptr ? wabt::FuncSignature() : source->decl.sig),
@@ -438,7 +453,7 @@ void translate(const Module& module, uint32_t symbol, llvm::Module& into, size_t
   function.addFnAttr("probe-stack", "inline-asm");  // So that no frame can pass over the guard.
   if (source == nullptr) return write_entry(module, function);
   if (symbol < module.imports().size()) return write_import(module.imports()[symbol], function);
-  Translator(module, function).write_function(*source);
+  Translator(module, function).write_function(*source, frame_bytes);
 }
 
 }  // namespace lazuli::wasm

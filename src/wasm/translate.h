@@ -23,6 +23,9 @@ struct TableEntry {
 
 // Adds a function or the entry, named as codegen::read_object_file expects of the `number`th. It needs a deep
 // stack. Throws Error, whose text follows the kernel's name.
-void translate(const Module& module, uint32_t symbol, llvm::Module& into, size_t number);
+//
+// The function's cost covers a frame of at least `frame_bytes`. LLVM reports a frame that it does not cover.
+void translate(const Module& module, uint32_t symbol, llvm::Module& into, size_t number,
+               uint64_t frame_bytes);
 
 }  // namespace lazuli::wasm

@@ -1,5 +1,6 @@
 """What one call of a kernel means, and which modules are refused. test_kernel_jobs.py has them on clusters."""
 
+import os
 import random
 import subprocess
 
@@ -361,3 +362,43 @@ main = do
     ours = lazuli.call("eval", kernel, main)
     assert theirs.stdout == ours.stdout != b""
     assert all(done.returncode == 1 and b"needs more than its 1 MiB" in done.stderr for done in (theirs, ours))
+
+
+def test_a_frame_that_is_far_larger_than_its_locals_costs_more(call, tmp_path):
+    """LLVM keeps the 400 products across the call."""
+    products = " ".join(f"(i64.store (i32.const {i % 64 * 8}) (i64.mul (local.get 0) (i64.const {1000003 + 2 * i})))"
+                        for i in range(400))
+    function = f"(func $f (param i64) {products} (call $f (i64.add (local.get 0) (i64.const 1))) {products})"
+    kernel = from_text(tmp_path, starting("(call $f (i64.const 7))", "(memory 1)" + function))
+    assert "nested too deeply" in message_of(call(kernel))
+
+
+@pytest.mark.parametrize("real, word, nan", [("f32", "i32", 0x7f800001), ("f64", "i64", 0x7ff0000000000001)])
+def test_several_results_keep_the_bits_of_a_signalling_nan(call, tmp_path, real, word, nan):
+    function = f"(func $f (param {real}) (result {real} {real} {real} {real}) {'(local.get 0) ' * 4})"
+    count = f"{word}.reinterpret_{real} ({word}.const {nan}) {word}.eq (local.get 0) i32.add (local.set 0) "
+    results = f"(call $f ({real}.reinterpret_{word} ({word}.const {nan})))"
+    body = f"(local i32) {results} {count * 4} (call $exit (local.get 0))"
+    assert call(from_text(tmp_path, starting(body, function))).stdout == b"4\n"
+
+
+def test_paused_calls_do_not_keep_the_stack_that_they_have_left(program, tmp_path):
+    """Each call takes over 20 MB of stack, comes back, and goes on for ever. Only the last one ends."""
+    kernel = from_c(tmp_path, """static volatile long long seen = 1;
+__attribute__((noinline)) static long long visit(int depth) {
+  if (depth == 0) return seen;
+  long long a = seen, b = seen, c = seen, d = seen, e = seen, f = seen, g = seen, h = seen;
+  return (((((((visit(depth - 1) ^ a) * b) ^ c) * d) ^ e) * f) ^ g) * h;
+}
+int main(int argc, char **argv) { seen = visit(300000); while (argv[1][0] == 'F') seen = 1; }
+""")
+    main = program("""import Control.Kernel
+import Control.Parallel.Search
+main = print (parAny (\\i -> fst (run (Kernel "k" 1) [show (i == 14)] mempty) == 0) [1 .. 14 :: Int])
+""")
+    with subprocess.Popen([LAZULI, "eval", "--memory=100M", kernel, main], stdin=subprocess.DEVNULL,
+                          stdout=subprocess.PIPE) as process:
+        output = process.stdout.read()
+        most_kib = os.wait4(process.pid, 0)[2].ru_maxrss
+    assert output == b"True\n"
+    assert most_kib < 240 << 10
