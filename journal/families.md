@@ -18,7 +18,7 @@ Two packages that conflict can both be pushed. No job can have both.
 
 **The optimiser.** It takes a variable to have one representation. Under a given `F a ~ Int`, we first meant to convert only values whose types show a family.
 But `newtype N a = N (F a)` shows none, and `coerce` reaches through it. So everything that crosses such a scope's border is converted. That is free wherever the function is specialised.
-For the same reason an inferred context has no equality: the body was checked before anyone knew of it.
+For the same reason an inferred context has no equality: the body was checked before anyone knew of it. (Such a body is now [checked again](bugs/compiler/inferred-equality.md).)
 
 **Two holes that we found by reading.** The type of a pattern was unified with its subject's after the pattern's scope had opened. What that left open was then proved with the
 pattern's own equalities, so `T :: F a ~ T a => T a` could vouch for its own subject.

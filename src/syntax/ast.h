@@ -4,6 +4,7 @@
 // only the kernel forms. An Arena owns every node.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -27,12 +28,15 @@ struct TypeExpr {
   QualifiedName name;                        // Var, Con
   std::vector<const TypeExpr*> items;        // App: a Var or Con, and then its arguments.
   const QualifiedType* qualified = nullptr;  // Qualified
-  const TypeExpr* written_kind = nullptr;    // Var: it is made of arrows and names.
+  const TypeExpr* written_kind = nullptr;    // It is made of arrows and leaves: see Parser::written_kind.
   bool is_promoted = false;                  // Con: it is written as a constructor of values.
   // App: the operands and operators that its first three items stand for, if there are several operators.
   std::vector<const TypeExpr*> chain;
 
   [[nodiscard]] const TypeExpr& head() const { return kind == Kind::App ? *items[0] : *this; }
+  [[nodiscard]] bool has_variable() const {  // Not counting those inside a Qualified.
+    return kind == Kind::Var || std::ranges::any_of(items, &TypeExpr::has_variable);
+  }
 };
 
 struct QualifiedType {

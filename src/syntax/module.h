@@ -82,6 +82,7 @@ struct Dependency {
 struct Equation {
   const TypeExpr* left = nullptr;
   const TypeExpr* right = nullptr;
+  std::vector<const TypeExpr*> annotated;  // Those of its parts whose kinds are written.
 };
 
 // `type role`.
@@ -123,6 +124,7 @@ struct TypeDecl {
 
 struct InstanceDecl {
   const QualifiedType* head = nullptr;
+  std::vector<const TypeExpr*> annotated;  // Those parts of the head whose kinds are written.
   bool is_incoherent = false;
   std::optional<Derivation> derivation;  // Of `deriving instance`.
   Declarations methods;
@@ -168,7 +170,9 @@ struct Module {
   std::vector<Specialisation> specialisations;
   std::optional<std::vector<const TypeExpr*>> default_types;
   Declarations values;
-  std::vector<TypeExpr*> type_chains;  // To be associated once fixities are known.
+  std::vector<TypeExpr*> type_chains;      // To be associated once fixities are known.
+  std::vector<const TypeExpr*> annotated;  // All the types whose kinds are written.
+  bool synonyms_write_kinds = false;
 
   std::vector<Entity*> entities;  // Those that it defines.
   Scope scope;

@@ -37,12 +37,13 @@ TypeDecl* Parser::top_family_declaration() {
 
 Equation Parser::equation() {
   in_.extensions().require(Extension::TypeFamilies, in_.position());
+  const size_t annotated = annotated_.size();
   if (in_.peek().is_word("forall")) forall();
   const bool outer = std::exchange(in_type_argument_, true);
   const TypeExpr* left = operator_type();
   in_type_argument_ = outer;
   in_.expect("=");
-  return {left, type()};
+  return {left, type(), annotated_after(annotated)};
 }
 
 TypeDecl* Parser::data_family() {

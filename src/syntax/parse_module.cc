@@ -34,6 +34,7 @@ Module* Parser::module(Extent extent) {
   in_.close_block();
   if (in_.peek().kind != Kind::End) refuse_leftover();
   module->type_chains = std::move(type_chains_);
+  module->annotated = std::move(annotated_);
   return module;
 }
 
@@ -318,9 +319,11 @@ void Parser::type_declaration(Module& module) {
     if (in_.peek().is_word("forall")) forall();
     return module.kind_signatures.push_back({position, name, written_kind()});
   }
+  const size_t annotated = annotated_.size();
   TypeDecl* decl = module.types.emplace_back(type_head(Entity::Kind::Synonym, operator_type()));
   in_.expect("=");
   decl->expansion = type();
+  module.synonyms_write_kinds |= annotated_.size() > annotated;
 }
 
 RoleAnnotation Parser::role_annotation() {
@@ -369,7 +372,9 @@ InstanceDecl* Parser::instance_head() {
   in_.expect("instance");
   const bool is_incoherent = in_.accept("{-# INCOHERENT");
   if (is_incoherent) in_.expect("#-}");
-  return arena_.add(InstanceDecl{.head = qualified_type(), .is_incoherent = is_incoherent});
+  const size_t annotated = annotated_.size();
+  return arena_.add(InstanceDecl{
+      .head = qualified_type(), .annotated = annotated_after(annotated), .is_incoherent = is_incoherent});
 }
 
 InstanceDecl* Parser::instance_declaration(Module& module) {

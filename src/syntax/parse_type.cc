@@ -69,21 +69,25 @@ const TypeExpr* Parser::type() {
 const TypeExpr* Parser::written_kind() {
   const Nesting nesting(*this);
   const Position position = in_.position();
-  // Only its arrows matter, so any other form counts as a name.
-  const TypeExpr* const plain = type_constructor({.name = arena_.intern("Type")}, position);
+  // Only arrows and lone names are kept. Any other form has no name, and is a Var if it has a variable.
+  const auto leaf = [&](bool is_variable, Name name = {}) {
+    return add_type({is_variable ? TypeExpr::Kind::Var : TypeExpr::Kind::Con, position, {.name = name}});
+  };
   std::vector<const TypeExpr*> parts;
   do {
     if (const bool is_list = in_.accept("["); is_list || in_.accept("(")) {
-      if (is_list || in_.peek().is(")")) parts.push_back(plain);
+      if (is_list || in_.peek().is(")")) parts.push_back(leaf(false));
       if (!in_.peek().is(")")) comma_separated([&] { parts.push_back(written_kind()); });
       in_.expect(is_list ? "]" : ")");
+    } else if (in_.accept_word("*")) {
+      parts.push_back(leaf(false, arena_.intern("Type")));
     } else {
-      if (!in_.accept_word("*"))
-        take_name(in_.peek().kind == Kind::VarId ? Kind::VarId : Kind::ConId, "a kind");
-      parts.push_back(plain);
+      const bool is_variable = in_.peek().kind == Kind::VarId;
+      parts.push_back(leaf(is_variable, take_name(is_variable ? Kind::VarId : Kind::ConId, "a kind").name));
     }
   } while (at_atomic_type());
-  const TypeExpr* left = parts.size() == 1 ? parts[0] : plain;
+  const TypeExpr* left =
+      parts.size() == 1 ? parts[0] : leaf(std::ranges::any_of(parts, &TypeExpr::has_variable));
   if (!in_.accept("->")) return left;
   return apply_type(type_constructor({.name = arena_.intern("->")}, position), {left, written_kind()});
 }
@@ -191,7 +195,7 @@ const TypeExpr* Parser::parenthesised_type(bool is_promoted) {
   if (kind != nullptr && components.size() == 1) {
     TypeExpr annotated = *components[0];
     annotated.written_kind = kind;
-    components[0] = add_type(std::move(annotated));
+    components[0] = annotated_.emplace_back(add_type(std::move(annotated)));
   }
   in_.expect(")");
   if (components.size() == 1) return components[0];

@@ -102,6 +102,9 @@ class Parser {
   [[nodiscard]] bool at_context() const;
   const TypeExpr* qualify(QualifiedType qualified, Position position);
   const TypeExpr* written_kind();
+  [[nodiscard]] std::vector<const TypeExpr*> annotated_after(size_t count) const {
+    return {annotated_.begin() + static_cast<ptrdiff_t>(count), annotated_.end()};
+  }
   const TypeExpr* type();
   const TypeExpr* operator_type();
   const TypeExpr* type_operator();
@@ -159,6 +162,7 @@ class Parser {
   Arena& arena_;
   TokenStream in_;
   std::vector<TypeExpr*> type_chains_;
+  std::vector<const TypeExpr*> annotated_;  // The types so far whose kinds are written.
   size_t depth_ = 0;
   size_t data_instances_ = 0;
   bool in_type_argument_ = false;  // Where `_` is a type.

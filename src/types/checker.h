@@ -45,12 +45,14 @@
 //
 // - The equations of an open family must agree wherever they overlap. That is checked for the whole of each
 //   job, with all the pushed modules that it has.
-// - A context is never inferred with an equality in it. So a definition without a signature that needs `Elem
-//   c ~ Int` has one type for all its uses.
+// - A pattern binding without the monomorphism restriction, or a pattern synonym, needs a signature if its
+// type
+//   needs an equality such as `Elem c ~ Int`.
 // - A reduction may take 2,000,000 steps.
-// - Injective families and families of constraints are refused. So is an equation such as `Q (f a)`, which
-//   applies a variable, if a later one overlaps it. A data instance cannot be a GADT, or derive `Functor` and
-//   its like.
+// - Injective families and families of constraints are refused. A data instance cannot be a GADT, or derive
+//   `Functor` and its like.
+// - A choice between overlapping equations or instances is refused if it may depend on a kind, or on what a
+//   family gives: see Note [Kinds in patterns] and Note [Families].
 //
 // GHC is the stricter in these cases:
 //

@@ -410,7 +410,11 @@ Families::Equation Environment::convert(const syntax::Equation& equation, const 
   for (size_t i = 1; i < items.size(); ++i) left = store_.apply(left, converter.type(*items[i]));
   converter.quantify_new_variables(false);
   const Scheme right = converter.finish(Converter::monotype(converter.type(*equation.right), position));
-  return {position, right.variables.size(), Converter::monotype(left, position), right.type};
+  Families::Equation result{position, right.variables.size(), Converter::monotype(left, position),
+                            right.type};
+  if (family.declaration->is_closed)
+    result.kinds = KindGuard({&module, left, {}, right.type, equation.annotated}, modules_);
+  return result;
 }
 
 Spine Environment::declared_form(Type* type) {

@@ -93,18 +93,16 @@ class Comparison {
   absl::flat_hash_map<const Type*, Type*> taken_;
 };
 
-bool applies_variable(const Type* pattern) {
-  return pattern->kind == Kind::App &&
-         (pattern->function->kind == Kind::Bound || applies_variable(pattern->function) ||
-          applies_variable(pattern->argument));
-}
-
 }  // namespace
 
 class Families::Reduction {
  public:
-  Reduction(Families& families, Position position)
-      : families_(families), store_(families.store_), position_(position), comparison_(position) {}
+  Reduction(Families& families, Position position, const Assumed* left_out = nullptr)
+      : families_(families),
+        store_(families.store_),
+        position_(position),
+        comparison_(position),
+        left_out_(left_out) {}
 
   Type* reduce(Type* type) {
     while (true) {
@@ -130,12 +128,21 @@ class Families::Reduction {
       for (const Rule& rule : found->second) {
         std::vector<Type*> variables(rule.equation.variables);
         const auto may_apply = [&](Type* rival) { return comparison_.may_meet(rival, applied); };
-        if (comparison_.matches(rule.equation.left, applied, variables) &&
-            std::ranges::none_of(rule.rivals, may_apply))
+        if (!comparison_.matches(rule.equation.left, applied, variables) ||
+            std::ranges::any_of(rule.rivals, may_apply))
+          continue;
+        const KindGuard::Fit fit = rule.equation.kinds.fit(variables);
+        if (fit == KindGuard::Fit::Sure || std::ranges::none_of(rule.heirs, may_apply))
           return store_.substitute(rule.equation.right, variables, position_);
+        if (fit == KindGuard::Fit::Doubtful) {
+          syntax::unsupported(
+              position_, fmt::format("a choice of the equation at {} for `{}`, which may depend on a kind",
+                                     to_text(rule.equation.position), Printer().show(applied)));
+        }
       }
     }
     for (const Assumed& assumed : families_.assumed_) {
+      if (&assumed == left_out_ || assumed.family == nullptr) continue;
       if (comparison_.is_same(assumed.family->argument, applied)) return assumed.result;
     }
     return nullptr;
@@ -145,6 +152,7 @@ class Families::Reduction {
   TypeStore& store_;
   Position position_;
   Comparison comparison_;
+  const Assumed* left_out_;
 };
 
 void Families::add(const Equation& equation) {
@@ -170,16 +178,13 @@ void Families::add(const Equation& equation) {
             store_.substitute(equation.right, own, position)};
   std::vector<Rule>& rules = rules_[&family];
   Comparison comparison(position);
-  for (const Rule& other : rules) {
+  for (Rule& other : rules) {
     if (comparison.agree(rule.own_left, rule.own_right, other.own_left, other.own_right)) continue;
     if (!family.declaration->is_closed) {
       syntax::fail(position, "this equation for `{}` conflicts with the one at {}",
                    Printer().show(equation.left), to_text(other.equation.position));
     }
-    // GHC passes over such an equation if the variable's kind does not fit, and kinds are not known here.
-    if (applies_variable(other.equation.left))
-      syntax::unsupported(other.equation.position,
-                          "an equation whose left side applies a variable, and which a later one overlaps");
+    other.heirs.push_back(rule.own_left);
     rule.rivals.push_back(other.own_left);
   }
   rules.push_back(std::move(rule));
@@ -192,8 +197,27 @@ Type* Families::reduce(Type* type, Position position) {
 void Families::assume(Type* left, Type* right, Position position) {
   Comparison comparison(position);
   if (left->kind != Kind::Family || comparison.contains(right, left)) std::swap(left, right);
-  if (left->kind != Kind::Family || comparison.contains(right, left)) return;
-  assumed_.push_back({left, right});
+  const bool is_usable = left->kind == Kind::Family && !comparison.contains(right, left);
+  assumed_.push_back(is_usable ? Assumed{left, right} : Assumed{});
+}
+
+std::optional<std::pair<Type*, Type*>> Families::consequence(size_t assumption, Position position) {
+  const Assumed& assumed = assumed_[assumption];
+  if (assumed.family == nullptr) return std::nullopt;
+  Type* const now = Reduction(*this, position, &assumed).reduce(assumed.family);
+  if (Comparison(position).is_same(now, assumed.family)) return std::nullopt;
+  Type* const left = reduce(now, position);
+  Type* const right = reduce(assumed.result, position);
+  if (Comparison(position).is_same(left, right)) return std::nullopt;
+  return std::pair(left, right);
+}
+
+bool Families::may_know_less(Type* type, Position position) const {
+  return is_used_ && (!assumed_.empty() || store_.has_family(type, position));
+}
+
+bool Families::may_meet(Type* left, Type* right, Position position) {
+  return Comparison(position).may_meet(left, right);
 }
 
 }  // namespace lazuli::types

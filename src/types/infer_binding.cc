@@ -256,17 +256,15 @@ void Inference::inferred_group(const std::vector<Binding*>& group, uint32_t oute
   std::vector<Wanted> wanted = solver_.reduce(std::exchange(wanted_, std::move(outer_wanted)), givens_,
                                               is_monomorphic ? UINT32_MAX : 0);
   if (!is_monomorphic) solver_.refuse_contests(first_contest, givens_, group[0]->position);
-  // An inferred context has no equality, since the group's values were not converted by it.
-  for (const Wanted& one : wanted) {
-    if (solver_.is_equality(one.predicate)) solver_.lift(one.predicate.type, level_, one.position);
-  }
   if (is_monomorphic || is_restricted(group)) {
     for (const Wanted& one : wanted) solver_.lift(one.predicate.type, level_, one.position);
     defer(solver_.solve(std::exchange(wanted, {}), givens_, level_, module_));
   }
-  generalise(group, wanted);
+  const bool has_equalities = generalise_over_equalities(group, wanted);
+  if (!has_equalities) generalise(group, wanted);
   store_.set_scope(outer_scope);
   --level_;
+  if (has_equalities) check_again(group);
   for (const Binding* binding : group) {
     for (const Entity* variable : binding->variables) {
       if (variable->has_declared_type()) continue;
@@ -351,6 +349,42 @@ void Inference::check_binding(const Binding& binding, Type* expected) {
 bool Inference::is_restricted(const std::vector<Binding*>& group) const {
   return !module_.extensions.has(syntax::Extension::NoMonomorphismRestriction) &&
          !std::ranges::all_of(group, &Binding::is_function);
+}
+
+// Gives the group's variables their schemes, if any needs an equality. Nothing of `wanted` is solved then.
+bool Inference::generalise_over_equalities(const std::vector<Binding*>& group,
+                                           const std::vector<Wanted>& wanted) {
+  const auto is_equality = [&](const Wanted& one) { return solver_.is_equality(one.predicate); };
+  if (std::ranges::none_of(wanted, is_equality)) return false;
+  lift_outer_equalities(wanted);
+  const auto needs_of = [&](const Entity* variable) {
+    return connected_to(store_, {open_.at(variable).type}, wanted, level_, variable->position);
+  };
+  const auto has_equality = [&](const Binding* binding) {
+    return std::ranges::any_of(binding->variables, [&](const Entity* variable) {
+      return std::ranges::any_of(needs_of(variable), is_equality);
+    });
+  };
+  if (std::ranges::none_of(group, has_equality)) {
+    for (const Wanted& one : wanted) {
+      if (is_equality(one)) solver_.lift(one.predicate.type, level_, one.position);
+    }
+    return false;
+  }
+  for (const Binding* binding : group) {
+    if (!binding->is_simple() || is_matcher(*binding))
+      syntax::unsupported(binding->position,
+                          "a pattern whose inferred type needs an equality; add a signature");
+    const Entity* variable = binding->variables[0];
+    Quantifier quantifier(store_, level_);
+    Scheme scheme{.context = solver_.minimal_context(needs_of(variable)),
+                  .type = quantifier.quantify(open_.extract(variable).mapped().type, binding->position)};
+    for (Predicate& predicate : scheme.context)
+      predicate.type = quantifier.quantify(predicate.type, binding->position);
+    scheme.variables = quantifier.variables();
+    environment_.set_scheme(*variable, std::move(scheme));
+  }
+  return true;
 }
 
 // All the bindings of a group get the same variables and context, and pass their dictionaries on to each

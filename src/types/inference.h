@@ -5,7 +5,7 @@
 // at that level afterwards is generalised. A binding with a signature is checked with the signature's
 // variables rigid, and so is an expression where a polytype is expected. What follows the match of an
 // existential constructor is one level deeper too, with its variables rigid. The methods are defined in
-// infer_binding.cc, infer_expression.cc, infer_carrier.cc and infer_equalities.cc.
+// infer_binding.cc, infer_expression.cc, infer_carrier.cc, infer_equalities.cc and infer_again.cc.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -80,6 +80,8 @@ class Inference {
   void check_binding(const syntax::Binding& binding, Type* expected);
   [[nodiscard]] bool is_restricted(const std::vector<syntax::Binding*>& group) const;
   uint32_t outermost_variable(const Scheme& scheme, Position position);
+  bool generalise_over_equalities(const std::vector<syntax::Binding*>& group,
+                                  const std::vector<Wanted>& wanted);
   void generalise(const std::vector<syntax::Binding*>& group, const std::vector<Wanted>& wanted);
   std::vector<Predicate> with_own_defaults(std::vector<Predicate> context, Type* type, Position position);
   void supply_context(const Entity& variable, const std::vector<Predicate>& context);
@@ -127,6 +129,10 @@ class Inference {
   std::vector<Type*> carried_types(const syntax::Expr& carrier, Type* expected);
   Type* infer_carried(const syntax::Expr& result);
   Type* package_if_needed(Type* results, const syntax::Expr& carrier);
+
+  // infer_again.cc
+  void lift_outer_equalities(const std::vector<Wanted>& wanted);
+  void check_again(const std::vector<syntax::Binding*>& group);
 
   // infer_equalities.cc
   void refine(size_t own_givens, Position position);

@@ -59,23 +59,12 @@ bool hides_its_methods(const Entity& type_class) {
          (name == "Uniform" || name == "UniformRange" || name == "Unbox" || name == "InThread");
 }
 
-bool takes_any_kind(Type* type) {
-  const Spine spine = spine_of(type);
-  const Entity* head = spine.head->constructor;
-  const std::string_view name = head != nullptr && head->module->file->is_library() ? head->name.text() : "";
-  return name == "Proxy" || name == "Const" || name == ":~:" ||
-         std::ranges::any_of(spine.arguments, takes_any_kind);
-}
-
-// Promoted kinds are all `*` here, so a variable in its head may match a type that GHC's would not.
-bool may_depend_on_kinds(const Instance& instance, const syntax::ModuleSet& modules) {
-  const auto is_used = [&](syntax::Extension extension) {
-    return std::ranges::any_of(modules.modules(), [&](const syntax::Module* module) {
-      return !module->file->is_library() && module->extensions.has(extension);
-    });
-  };
-  return is_used(syntax::Extension::DataKinds) &&
-         (is_used(syntax::Extension::PolyKinds) || takes_any_kind(instance.head.type));
+KindGuard::Fit fit_of_kinds(const Instances::Choice& choice, const syntax::ModuleSet& modules) {
+  const Instance& instance = *choice.instance;
+  KindGuard::Clause clause{
+      .module = instance.module, .pattern = instance.head.type, .annotated = instance.annotated};
+  for (const Predicate& needed : instance.head.context) clause.context.push_back(needed.type);
+  return KindGuard(clause, modules).fit(choice.variables);
 }
 
 }  // namespace
@@ -123,14 +112,16 @@ void Instances::find_incoherent_classes() {
   }
 }
 
+bool Instances::is_seen(const Instance& instance, const syntax::Module& module) const {
+  return instance.module->file->is_library() || seen_.at(&module).contains(instance.module);
+}
+
 std::vector<const Instance*> Instances::candidates(Predicate predicate, const syntax::Module& module) const {
   std::vector<const Instance*> found;
-  const auto is_seen = [&](const Instance* instance) {
-    return instance->module->file->is_library() || seen_.at(&module).contains(instance->module);
-  };
+  const auto is_visible = [&](const Instance* instance) { return is_seen(*instance, module); };
   const auto take = [&](const auto& table, const auto& key) {
     if (const auto entry = table.find(key); entry != table.end()) {
-      std::ranges::copy_if(entry->second, std::back_inserter(found), is_seen);
+      std::ranges::copy_if(entry->second, std::back_inserter(found), is_visible);
     }
   };
   const Type* head = last_head(predicate.type);
@@ -171,18 +162,39 @@ Instances::Choice Instances::choose(Predicate predicate, Position position,
   refuse_promised_rivals(predicate, position, module);
   best.is_hasty = may_match;
   best.has_rivals = matching.size() > 1;
-  if (best.has_rivals && !best.variables.empty() &&
-      may_depend_on_kinds(*best.instance, environment_.modules())) {
-    syntax::unsupported(position,
-                        "a choice between overlapping instances that may depend on a promoted kind; write "
-                        "instances that do not overlap");
+  const KindGuard::Fit fit =
+      best.has_rivals ? fit_of_kinds(best, environment_.modules()) : KindGuard::Fit::Sure;
+  if (fit == KindGuard::Fit::Undecided) return {.is_open = true};
+  if (fit == KindGuard::Fit::Doubtful) {
+    syntax::unsupported(
+        position,
+        "a choice between overlapping instances that may depend on a promoted kind, or on one with "
+        "arrows; write instances that do not overlap");
   }
+  if (best.instance != nullptr) refuse_rivals_by_families(predicate, matching, position, module);
   for (const Instance* other : matching) {
     if (other == best.instance || other->is_incoherent || is_as_specific(*best.instance, *other)) continue;
     fail(position, "the instances at {} and at {} both give `{}`", to_text(best.instance->position),
          to_text(other->position), Printer().show(predicate));
   }
   return best;
+}
+
+// A family may give more than is known here, and then one that does not match now could be GHC's choice.
+void Instances::refuse_rivals_by_families(Predicate predicate, const std::vector<const Instance*>& matching,
+                                          Position position, const syntax::Module& module) const {
+  if (!store_.families().may_know_less(predicate.type, position)) return;
+  for (const Instance* other : by_class_.at(predicate.type_class)) {
+    const auto is_narrower = [&](const Instance* match) { return is_as_specific(*other, *match); };
+    if (!is_seen(*other, module) || other->is_incoherent || std::ranges::count(matching, other) > 0 ||
+        !std::ranges::any_of(matching, is_narrower) ||
+        !Families::may_meet(other->head.type, predicate.type, position))
+      continue;
+    syntax::unsupported(
+        position, fmt::format("a choice between overlapping instances for `{}` that may depend on what a "
+                              "type family gives; add that constraint to the context",
+                              Printer().show(predicate)));
+  }
 }
 
 // GHC would choose such a one if the module's .hs-boot file had it, which is not read.
@@ -253,7 +265,8 @@ const Instance& Instances::add_declared(const syntax::InstanceDecl& decl, syntax
                          .head = environment_.convert(decl, module),
                          .module = &module,
                          .position = decl.head->type->position,
-                         .methods = &decl.methods});
+                         .methods = &decl.methods,
+                         .annotated = decl.annotated});
   if (decl.derivation) {
     choose_source(added, *decl.derivation);
   } else if (decl.methods.bindings.empty() && has_generic_default(added)) {

@@ -9,6 +9,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
+#include <span>
 #include <string>
 #include <utility>
 
@@ -37,6 +38,7 @@ struct Instance {
   syntax::Module* module = nullptr;
   Position position;
   const syntax::Declarations* methods = nullptr;
+  std::span<const syntax::TypeExpr* const> annotated;  // Those parts of its head whose kinds are written.
   Predicate borrowed;
 
   [[nodiscard]] Predicate predicate() const { return {type_class, head.type}; }
@@ -82,6 +84,9 @@ class Instances {
   void find_incoherent_classes();
   bool grow_context(Instance& instance);
   void require(Instance& instance, Predicate predicate, Position position, size_t depth = 0);
+  [[nodiscard]] bool is_seen(const Instance& instance, const syntax::Module& module) const;
+  void refuse_rivals_by_families(Predicate predicate, const std::vector<const Instance*>& matching,
+                                 Position position, const syntax::Module& module) const;
   void refuse_promised_rivals(Predicate predicate, Position position, const syntax::Module& module) const;
   [[nodiscard]] bool is_as_specific(const Instance& instance, const Instance& other) const;
 

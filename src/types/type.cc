@@ -87,7 +87,8 @@ class TypeStore::Walk {
       std::swap(left, right);
     bool is_possible = left->kind <= Kind::Rigid && kinds_agree(left, right);
     for_each_leaf(right, [&](Type* leaf) { is_possible &= leaf != left; });
-    if (is_possible) link_for_now(left, right, true);
+    if (is_possible) return link_for_now(left, right, true);
+    if (left != right && store_.has_family(right, position_)) store_.families_.assume(left, right, position_);
   }
 
   bool may_be_refined(Type* type, uint32_t level) {
@@ -426,7 +427,18 @@ Type* TypeStore::without_links(Type* type, Position position) {
 }
 
 void TypeStore::assume_equal(Type* left, Type* right, Position position) {
+  constexpr int kMostRounds = 16;  // Consequences need not end.
+  constexpr size_t kMostAssumptions = 256;
   Walk(*this, position).assume(left, right);
+  for (int round = 0; round < kMostRounds; ++round) {
+    const size_t links = temporary_.size();
+    const size_t equations = families_.assumptions();
+    for (size_t i = 0; i < equations && families_.assumptions() < kMostAssumptions; ++i) {
+      if (const auto sides = families_.consequence(i, position))
+        Walk(*this, position).assume(sides->first, sides->second);
+    }
+    if (temporary_.size() == links && families_.assumptions() == equations) return;
+  }
 }
 
 bool TypeStore::may_be_refined(Type* type, uint32_t level, Position position) {

@@ -1,0 +1,206 @@
+// A kind is compared as text, such as "(Type->Size)". An empty text says that it is not known.
+#include "types/kind_guard.h"
+
+#include <absl/container/btree_map.h>
+
+#include <algorithm>
+
+#include "types/type.h"
+
+namespace lazuli::types {
+
+namespace {
+
+using syntax::Extension;
+using syntax::Module;
+using syntax::TypeExpr;
+
+constexpr std::string_view kType = "Type";
+
+template <typename Test>
+bool any_own_module(const syntax::ModuleSet& modules, const Test& test) {
+  return std::ranges::any_of(
+      modules.modules(), [&](const Module* module) { return !module->file->is_library() && test(*module); });
+}
+
+bool uses(const syntax::ModuleSet& modules, Extension extension) {
+  return any_own_module(modules, [&](const Module& module) { return module.extensions.has(extension); });
+}
+
+std::string arrow(const std::string& from, const std::string& to) {
+  return from.empty() || to.empty() ? "" : fmt::format("({}->{})", from, to);
+}
+
+std::string text_of(const TypeExpr& written) {
+  if (written.kind == TypeExpr::Kind::App)
+    return arrow(text_of(*written.items[1]), text_of(*written.items[2]));
+  return written.kind == TypeExpr::Kind::Con ? std::string(written.name.name.text()) : "";
+}
+
+// As it is without DataKinds and PolyKinds.
+std::string text_of(Type* sort) {
+  const std::vector<Type*> sides = sort != nullptr ? spine_of(sort).arguments : std::vector<Type*>();
+  return sides.size() == 2 ? arrow(text_of(sides[0]), text_of(sides[1])) : std::string(kType);
+}
+
+bool has_variable(const TypeExpr* written) { return written != nullptr && written->has_variable(); }
+
+bool is_left_open(Type* sort) {
+  if (sort == nullptr) return true;
+  const Spine spine = spine_of(sort);
+  return spine.head->kind == Type::Kind::Unknown || std::ranges::any_of(spine.arguments, is_left_open);
+}
+
+bool is_promoted(const Entity* head) { return head != nullptr && head->kind == Entity::Kind::Constructor; }
+bool has_several_kinds(const Entity* head) {
+  return is_promoted(head) && !head->parent->declaration->parameters.empty();
+}
+
+// Of an argument of a type, a class or a family. For a family, the place after the last is its result.
+bool is_open(const Type& head, size_t place) {
+  const Entity* const entity = head.constructor;
+  if (entity == nullptr) return head.kind != Type::Kind::Forall;
+  if (entity->module->file->is_library()) {
+    const std::string_view name = entity->name.text();
+    return name == "Proxy" || name == "Typeable" || name == ":~:" || name == "~" || name == "Coercible" ||
+           (name == "Const" && place == 1);
+  }
+  if (!entity->module->extensions.has(Extension::PolyKinds)) return false;
+  const syntax::TypeDecl& decl = *entity->declaration;
+  const bool is_result = place >= decl.written_kinds.size();
+  if (const TypeExpr* written = is_result ? decl.written_result_kind : decl.written_kinds[place])
+    return has_variable(written);
+  Type* sort = head.sort;
+  for (size_t i = 0; sort != nullptr && i <= place; ++i) {
+    const std::vector<Type*> sides = spine_of(sort).arguments;
+    if (sides.size() == 2) sort = sides[i == place && !is_result ? 0 : 1];
+  }
+  return is_left_open(sort);
+}
+
+// How a clause uses one of its variables.
+struct Uses {
+  Name name;
+  Type* sort = nullptr;
+  bool is_at_open_place = false;
+  bool is_at_other_place = false;
+  bool is_given_to_own = false;  // To a declaration of the program's, or to a promoted constructor.
+};
+
+class Places {
+ public:
+  void walk(Type* type, bool is_at_open, bool is_given_to_own = false) {
+    type = follow(type);
+    const Spine spine = spine_of(type->kind == Type::Kind::Family ? type->argument : type);
+    if (spine.head->kind == Type::Kind::Family) walk(spine.head, is_at_open, is_given_to_own);
+    if (spine.head->kind == Type::Kind::Bound) {
+      Uses& uses = variables[spine.head->index];
+      uses.name = spine.head->name;
+      if (uses.sort == nullptr) uses.sort = spine.head->sort;
+      (is_at_open ? uses.is_at_open_place : uses.is_at_other_place) = true;
+      uses.is_given_to_own |= is_given_to_own;
+    }
+    const Entity* const head = spine.head->constructor;
+    has_unsettled_constructor |= is_at_open && has_several_kinds(head) && !has_type_of_one_kind(type);
+    for (size_t i = 0; i < spine.arguments.size(); ++i) {
+      // A promoted constructor's own kind settles those of its arguments.
+      walk(spine.arguments[i],
+           is_promoted(head) ? is_at_open && has_several_kinds(head) && !has_type_of_one_kind(type)
+                             : is_open(*spine.head, i),
+           is_given_to_own || is_promoted(head) || (head != nullptr && !head->module->file->is_library()));
+    }
+  }
+
+  absl::btree_map<size_t, Uses> variables;
+  bool has_unsettled_constructor = false;
+
+ private:
+  // As in '[Int]. A constructor with several parameters may still have several kinds.
+  static bool has_type_of_one_kind(Type* type) {
+    const Spine spine = spine_of(type);
+    const Entity* const head = spine.head->constructor;
+    if (!has_several_kinds(head)) return head != nullptr;
+    return head->parent->declaration->parameters.size() == 1 &&
+           std::ranges::any_of(spine.arguments, has_type_of_one_kind);
+  }
+};
+
+// Such a family's equations can differ in nothing but the kinds of their results.
+bool has_free_result_kind(const syntax::TypeDecl& family) {
+  return has_variable(family.written_result_kind) && std::ranges::none_of(family.written_kinds, has_variable);
+}
+
+}  // namespace
+
+KindGuard::KindGuard(const Clause& clause, const syntax::ModuleSet& modules) : modules_(&modules) {
+  const Spine pattern = spine_of(clause.pattern);
+  Places left;
+  for (size_t i = 0; i < pattern.arguments.size(); ++i)
+    left.walk(pattern.arguments[i], is_open(*pattern.head, i));
+  Places whole = left;
+  for (Type* predicate : clause.context) whole.walk(predicate, false);
+  if (clause.result != nullptr) whole.walk(clause.result, is_open(*pattern.head, pattern.arguments.size()));
+
+  // A synonym is gone by now, and so is any kind that it wrote.
+  const bool may_hide_kinds =
+      any_own_module(modules, [](const Module& one) { return one.synonyms_write_kinds; });
+  const bool has_poly_kinds = clause.module->extensions.has(Extension::PolyKinds);
+  const bool writes_kinds = may_hide_kinds || !clause.annotated.empty();
+  is_doubtful_ = (left.has_unsettled_constructor && (writes_kinds || !has_poly_kinds)) ||
+                 (clause.result != nullptr && has_free_result_kind(*pattern.head->constructor->declaration));
+  for (const auto& [index, in_pattern] : left.variables) {
+    const Uses& all = whole.variables.at(index);
+    if (in_pattern.is_at_other_place) continue;
+    const auto is_it = [&](const TypeExpr* part) {
+      return part->kind == TypeExpr::Kind::Var && part->name.name == all.name;
+    };
+    const auto own = std::ranges::find_if(clause.annotated, is_it);
+    const bool is_named =
+        own != clause.annotated.end() && (all.name.text() != "_" || left.variables.size() == 1);
+    // A lone kind variable says nothing, unless another part has it too.
+    const bool says_any_kind = is_named && !may_hide_kinds && clause.annotated.size() == 1 &&
+                               (*own)->written_kind->kind == TypeExpr::Kind::Var &&
+                               (*own)->written_kind->name.name;
+    if (has_poly_kinds && (!writes_kinds || says_any_kind) && !all.is_at_other_place) continue;
+    const bool is_inferred = !writes_kinds && !(all.is_given_to_own && uses(modules, Extension::DataKinds));
+    needs_.emplace_back(index, is_named      ? text_of(*(*own)->written_kind)
+                               : is_inferred ? text_of(all.sort)
+                                             : "");
+  }
+}
+
+std::string KindGuard::kind_of(Type* type) const {
+  const Spine spine = spine_of(type);
+  const Entity* const head = spine.head->constructor;
+  if (is_promoted(head)) {
+    const bool is_whole = spine.arguments.size() == head->constructor->fields.size();
+    return is_whole && !has_several_kinds(head) ? std::string(head->parent->name.text()) : "";
+  }
+  std::string shape = text_of(type->sort);
+  if (head != nullptr && (shape == kType || head->module->file->is_library())) return shape;
+  if (uses(*modules_, Extension::DataKinds)) return "";
+  if (type->sort != nullptr) return shape;
+  // Nothing has applied this variable, so only a written kind can make it another than Type.
+  const auto writes_its_kind = [&](const Module& module) {
+    return std::ranges::any_of(module.annotated, [&](const TypeExpr* part) {
+      return part->name.name == type->name && text_of(*part->written_kind) != kType;
+    });
+  };
+  const bool is_type = type->kind == Type::Kind::Rigid && !uses(*modules_, Extension::PolyKinds) &&
+                       !any_own_module(*modules_, writes_its_kind);
+  return is_type ? shape : "";
+}
+
+KindGuard::Fit KindGuard::fit(std::span<Type* const> variables) const {
+  Fit result = is_doubtful_ ? Fit::Doubtful : Fit::Sure;
+  for (const auto& [index, needed] : needs_) {
+    Type* const type = follow(variables[index]);
+    const std::string found = kind_of(type);
+    if (!needed.empty() && found == needed) continue;
+    result =
+        std::min(result, found.empty() && type->kind == Type::Kind::Unknown ? Fit::Undecided : Fit::Doubtful);
+  }
+  return result;
+}
+
+}  // namespace lazuli::types
