@@ -3,11 +3,12 @@
 #   make           the optimised build: build/bin/lazuli
 #   make demo      a search on a local cluster
 #   make check     the quick tests: under five minutes on 32 cores
-#   make test      every test
+#   make test      every test: about 35 minutes on 8 cores, after the build
+#   make sanitize  the unit tests, the simulator and the fuzzers under sanitizers. It wants 32 cores
 #   make install   into PREFIX
 #   make deb       build/lazuli_VERSION_ARCH.deb
 #   make dist      dist/lazuli, a folder that runs on machines without those packages
-#   make lint, make format, make sanitize, make fuzz, make bench, make targets, make clean
+#   make lint, make format, make fuzz, make bench, make targets, make clean
 
 BUILD ?= build
 PREFIX ?= /usr/local
@@ -50,7 +51,7 @@ configure:
 
 # All that .ci/run needs.
 packages:
-	@$(NEED) $(BUILD_PACKAGES) $(TEST_PACKAGES) $(LINT_PACKAGES) $(SANITIZE_PACKAGES)
+	@$(NEED) $(BUILD_PACKAGES) $(TEST_PACKAGES) $(LINT_PACKAGES)
 
 demo: all
 	@echo "Counting the ways to place 15 queens, on a cluster with a thread for each core:"
@@ -98,9 +99,9 @@ lint-includes:
 lint-shell:
 	shellcheck .ci/run .ci/check-types .ci/check-includes $(NEED) packaging/postinst packaging/prerm packaging/nodes.sbatch
 
-lint-tidy:
-	ninja -C $(BUILD) -j $(JOBS) generated_headers
-	$(WHEN_IDLE) run-clang-tidy-19 -quiet -j $(JOBS) -p $(BUILD) '^$(CURDIR)/src/.*\.cc$$'
+# A file that has passed is checked again only once the build has compiled it again.
+lint-tidy: all
+	$(WHEN_IDLE) $(MAKE) --no-print-directory --keep-going -j $(JOBS) -f cmake/tidy.mk BUILD=$(BUILD)
 
 format:
 	@$(NEED) clang-format-19 git
@@ -144,4 +145,4 @@ targets: test-programs
 	bench/targets.py --build $(BUILD) --jobs $(JOBS)
 
 clean:
-	rm -rf $(BUILD) $(BUILD)-asan $(BUILD)-tsan $(BUILD)-fuzz $(BUILD)-lint $(BUILD)-logs dist
+	rm -rf $(BUILD) $(BUILD)-asan $(BUILD)-tsan $(BUILD)-fuzz $(BUILD)-logs dist

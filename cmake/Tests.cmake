@@ -5,7 +5,7 @@
 #   COST N             the tests with the highest start first. Give it to those that take minutes
 #   ENVIRONMENT A=B... variables to set
 #   LABELS ...         quick       `make check` runs it
-#                      real_time   it waits on a real clock, so it never runs at a low priority
+#                      real_time   it waits on a real clock. The others run at a low priority, so as not to crowd it
 #                      targets     it measures figures for bench/targets.py
 function(lazuli_test name)
   cmake_parse_arguments(PARSE_ARGV 1 test "" "CORES;PARTS;COST" "ENVIRONMENT;LABELS;COMMAND")
@@ -17,6 +17,13 @@ function(lazuli_test name)
                   COMMAND ${test_COMMAND})
     endforeach()
     return()
+  endif()
+  if(NOT real_time IN_LIST test_LABELS)
+    list(POP_FRONT test_COMMAND program)
+    if(TARGET ${program})
+      set(program $<TARGET_FILE:${program}>)
+    endif()
+    list(PREPEND test_COMMAND nice -n 10 ${program})
   endif()
   add_test(NAME ${name} COMMAND ${test_COMMAND})
   set_tests_properties(${name} PROPERTIES LABELS "${test_LABELS}" ENVIRONMENT "${test_ENVIRONMENT}")
@@ -46,7 +53,7 @@ endfunction()
 # lazuli_unit_test(COMPONENT) runs COMPONENT_test.
 function(lazuli_unit_test component)
   if(component STREQUAL "store")
-    set(options PARTS 8 LABELS unit quick)
+    set(options PARTS 8 COST 60 LABELS unit quick)
   elseif(component MATCHES "^(base|codegen|compiler|heap|machine|net|node|replica|worker)$")
     set(options CORES 2 LABELS unit quick real_time)
   else()

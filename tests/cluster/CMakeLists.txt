@@ -1,9 +1,9 @@
-# Each worker runs clusters of several processes. The promises have the last quarter of the machine meanwhile.
+# Each worker runs clusters of several processes, which keep little more than one core busy in the mean.
 set(here ${CMAKE_CURRENT_SOURCE_DIR})
-lazuli_pytest(cluster SHARE 75 CORES_PER_WORKER 3 COST 900 ARGUMENTS --ignore ${here}/open --ignore ${here}/test_jobs.py ${here})
-lazuli_pytest(cluster_jobs SHARE 25 CORES_PER_WORKER 3 LABELS quick ARGUMENTS ${here}/test_jobs.py)
-# These mostly wait. They cannot run beside the first, which is as well, since some of them crowd the machine.
-lazuli_pytest(open_bugs SHARE 75 CORES_PER_WORKER 2 COST 700 ARGUMENTS ${here}/open)
+lazuli_pytest(cluster SHARE 75 CORES_PER_WORKER 1 COST 900 ARGUMENTS --ignore ${here}/open --ignore ${here}/test_jobs.py ${here})
+lazuli_pytest(cluster_jobs SHARE 50 CORES_PER_WORKER 2 LABELS quick ARGUMENTS ${here}/test_jobs.py)
+# These cannot run beside the first, which is as well, since some of them crowd the machine.
+lazuli_pytest(open_bugs SHARE 75 CORES_PER_WORKER 1 COST 700 ARGUMENTS ${here}/open)
 
 set(append _ZN6lazuli6worker6JobLog6appendESt17basic_string_viewIcSt11char_traitsIcEE)
 set(run_worker _ZN6lazuli6worker10run_workerERNS0_12SharedMemoryERKNS_10DescriptorES3_)

@@ -1,0 +1,32 @@
+# CI on eight cores
+
+**Question for a machine of 32 cores.** The suites were written for 32 cores, where `.ci/run` took 27 minutes. CI now has 8 cores and 90 minutes.
+What does each test cost in waiting and in processor time, and which tests fail when their suite has only eight cores?
+
+**Method.** One machine of 32 cores ran each suite of a27296cf on eight cores of its own, and a control group counted each test's processor time.
+
+| Part | Workers | Minutes on 8 cores | Minutes of processor time |
+| --- | --- | --- | --- |
+| The build | | 13 | 102 |
+| Tests in virtual time, unit tests and models | 8 | 12 | 85 |
+| `cluster` | 6 | 14 | 89 |
+| `open_bugs` | 8 | 4 | 29 |
+| `promises` | 3 | 4 | 21 |
+| `programs` | 8 | 4 | 25 |
+| clang-tidy, estimated from a quarter of its files | 8 | 18 | 145 |
+| The two sanitized builds and their tests, estimated from part of the builds | 8 | 35 | 280 |
+
+No test failed. The guess that the suites on real processes mostly wait was wrong: a worker keeps 1.2 cores busy, much of it in compiling programs. But they had been given three
+cores each, which on eight cores means two workers, and 37 minutes for `cluster` alone. With the stages in turn, as the script ran them on a small machine, CI would have taken about 150 minutes.
+
+| Option | Result |
+| --- | --- |
+| A worker for each of three quarters of the cores, with the other tests beside them at a low priority | Chosen. It is the crowding that was measured |
+| The sanitizers leave `.ci/run`, and are run on 32 cores before a release | Chosen. They repeat tests that CI runs, and are a third of the cost |
+| clang-tidy keeps a stamp for each object | Chosen. It saves nothing from cold, but a second run checks only what changed |
+| Leave out the costliest tests | Not needed. The campaign is 18 minutes of processor time, and no other is over 5 |
+| Drop clang-tidy's costliest checks | The profile is flat: no check has over 7% |
+| `clangd --check`, which skips the system's headers | 4 s a file against 20, but it missed a use after a move |
+| Precompiled headers in the plain build | A quarter off the build, or 3 minutes. It would hide missing includes in tests |
+
+No test's limits, workload or seeds changed.
