@@ -103,7 +103,6 @@ class Floater {
   void note_folded_lists(const Expr* expr) {
     for (const Reading& reading : fused_readings(expr)) fused_[reading.list] = reading;
     for_each_node(expr, [&](const Expr* node) {
-      if (const Var* list = node->kind == Kind::Let ? counted_source(node) : nullptr) is_walked_[list] = true;
       const Var* reader = node->kind == Kind::App ? head_of(node) : nullptr;
       for (size_t i = 0; reader != nullptr && i < node->args.size(); ++i) {
         const Var* list = head_of(node->args[i]);

@@ -81,22 +81,9 @@ bool is_walked_by_ghc(const Var* reader, size_t position) {
   if (is({"Lazuli.List.zipWith", "Lazuli.List.zipWith3"})) return position >= 2;
   return is({"Data.Foldable.maximumBy", "Data.Foldable.minimumBy", "Data.List.elemIndex",
              "Data.List.elemIndices", "Data.List.findIndex", "Data.List.findIndices", "Lazuli.List.dropWhile",
-             "Lazuli.List.dropWhileFusing", "Lazuli.List.++", "Data.List.\\\\", "Data.List.nub",
-             "Data.List.nubBy", "Data.Foldable.Foldable.[].foldl1", "Data.Foldable.foldlM",
-             "Control.Monad.foldM", "Control.Monad.foldM_"});
-}
-
-const Var* counted_source(const Expr* let) {
-  const Expr* count = let->body;
-  const auto& [var, value] = let->bindings[0];
-  if (count->args.size() != 1 || !is_library_name(head_of(count), "Data.Foldable.Foldable.[].length") ||
-      !is_var(count->args[0], var))
-    return nullptr;
-  const Expr* call = value;
-  while (is_let(call)) call = call->body;
-  if (call->args.size() != 2) return nullptr;
-  if (is_library_name(head_of(call), "Data.Foldable.concatMap@[]")) return head_of(call->args[1]);
-  return is_library_name(head_of(call), "Lazuli.Monad.Monad.[].>>=") ? head_of(call->args[0]) : nullptr;
+             "Lazuli.List.dropWhileFusing", "Data.List.\\\\", "Data.List.nub", "Data.List.nubBy",
+             "Data.Foldable.Foldable.[].foldl1", "Data.Foldable.foldlM", "Control.Monad.foldM",
+             "Control.Monad.foldM_"});
 }
 
 bool sifts_small_items(const Expr* list, LongWork& work) {

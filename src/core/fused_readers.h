@@ -21,9 +21,6 @@ std::vector<Reading> fused_readings(const Expr* expr);
 // loop.
 bool is_walked_by_ghc(const Var* reader, size_t position);
 
-// Of a Let that is `length (concatMap f xs)`, which GHC does not fuse either: xs. Otherwise null.
-const Var* counted_source(const Expr* let);
-
 // Whether a list is a `filter`, or a comprehension with a guard, of ranges or of lists from outside, and
 // makes no item that could be large.
 bool sifts_small_items(const Expr* list, LongWork& work);

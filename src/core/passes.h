@@ -19,6 +19,7 @@ enum class Phase : uint8_t {
 
 void swap_zips(Program& program);             // Takes and gives the front end's Core.
 void fuse_drop_while(Program& program);       // Likewise.
+void drop_counted_items(Program& program);    // Likewise.
 void precompute_tables(Program& program);     // Likewise.
 void split_definitions(Program& program);     // Likewise.
 bool precompute_constants(Program& program);  // Says whether anything changed.

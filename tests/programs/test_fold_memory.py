@@ -118,6 +118,34 @@ main = do
     assert in_little_memory(tmp_path, program, b"") == "6000000\n6000000"
 
 
+@pytest.mark.parametrize("signature, count", [
+    ("odds :: Int -> [Int]", "length [x | x <- odds n, x /= i]"),
+    ("", "length . filter (/= i) $ odds n"),
+    ("", "sum (map (signum . subtract i) (odds (toInteger n)))")])
+def test_a_list_that_a_helper_filters_for_a_loop_is_not_kept(tmp_path, signature, count):
+    program = f"""
+{signature}
+odds n = filter odd [1 .. 2 * n]
+main = do
+  n <- (\\text -> 6000000 + length text) <$> getContents
+  mapM_ (\\i -> print ({count})) [0, -1]
+"""
+    assert in_little_memory(tmp_path, program, b"") == "6000000\n6000000"
+
+
+@pytest.mark.parametrize("limit", ["12000000", "n"])
+def test_a_filtered_range_that_is_joined_to_other_lists_is_not_kept(tmp_path, limit):
+    readers = ["sum (map signum ([i] ++ XS)) - 1", "sum (map signum (XS ++ [i])) - 1", "length (XS ++ [i]) - 1",
+               "length (concatMap (\\x -> [x, i]) XS) `div` 2", "length (XS >>= \\x -> [x | x /= -i])"]
+    turn = ", ".join(reader.replace("XS", f"(filter odd [1 .. {limit}])") for reader in readers)
+    program = f"""
+turns :: Int -> [Int]
+turns n = concat [[{turn}] | i <- [1 .. n `div` 6000000]]
+main = readLn >>= print . turns
+"""
+    assert in_little_memory(tmp_path, program, b"12000000") == str([6000000] * 10).replace(" ", "")
+
+
 @pytest.mark.parametrize("solve, answer", [
     ("count m (grow (if m > 10 then 23 else 3))", "8388608"),
     ("case named (if m > 10 then 6000000 else 10) of (name, xs) -> length name + length (filter (/= -m) xs)",

@@ -52,23 +52,6 @@ main = do
     assert done.stdout == b"63\n63\n"
 
 
-@known_bug("the list floats out of the loop, and is kept")
-@pytest.mark.parametrize("signature, count", [
-    ("odds :: Int -> [Int]", "length [x | x <- odds n, x /= i]"),
-    ("", "length . filter (/= i) $ odds n"),
-    ("", "sum (map (signum . subtract i) (odds (toInteger n)))")])
-def test_a_list_that_a_helper_filters_for_a_loop_is_not_kept(program, signature, count):
-    source = program(f"""
-{signature}
-odds n = filter odd [1 .. 2 * n]
-main = do
-  n <- (\\text -> 6000000 + length text) <$> getContents
-  mapM_ (\\i -> print ({count})) [0, -1]
-""")
-    done = subprocess.run([LAZULI, "eval", "--memory", "64M", source], input=b"", capture_output=True, timeout=120)
-    assert done.stdout == b"6000000\n" * 2
-
-
 def assert_ends_soon(source):
     """Made in each turn, the search would take 10^12 steps."""
     done = subprocess.run(["prlimit", "--cpu=5", LAZULI, "eval", source], input=b"", capture_output=True, timeout=120)
