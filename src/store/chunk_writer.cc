@@ -78,6 +78,7 @@ void ChunkWriter::send(std::string chunk) {
   if (stream_ != Stream::kInput) chunk = compress_chunk(std::move(chunk));
   manifest_.set_spared_bytes(manifest_.spared_bytes() + plain_bytes - chunk.size());
   manifest_.add_chunks(bytes_of(Hash::of(chunk)));
+  if (queue_->error) return;
   Request& request = queue_->unsent.emplace_back(blank_);
   PutChunk& put = stream_ == Stream::kInput ? *request.mutable_put_input() : *request.mutable_put_result();
   put.set_folder(manifest_.folder());

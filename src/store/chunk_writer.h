@@ -27,12 +27,14 @@ class ChunkWriter {
   void resume(Manifest manifest);
   // Before any append: gives its requests that Request::root_epoch.
   void stamp(uint64_t epoch) { blank_.set_root_epoch(epoch); }
+  // Likewise for PutChunk::upload_bytes.
+  void foretell(uint64_t bytes) { blank_.mutable_put_input()->set_upload_bytes(bytes); }
   void append(std::string_view bytes);
   [[nodiscard]] uint64_t size_bytes() const { return manifest_.size_bytes(); }
   // Appending only while there is room bounds the queue.
   [[nodiscard]] bool has_room() const;
   [[nodiscard]] bool is_sending() const;
-  // Once a chunk has failed for good, no more are sent.
+  // Once a chunk has failed for good, no more are sent, though the manifest still grows.
   [[nodiscard]] const std::optional<StoreError>& error() const;
   // All that has been appended. Its last chunks may not be stored yet, and its tail may be as long as a
   // chunk.

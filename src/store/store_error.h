@@ -17,6 +17,11 @@ inline constexpr std::string_view kLossMessage =
 inline constexpr std::string_view kUncertainMessage =
     "the store cannot be sure until a restarted replica has heard from both of its peers";
 
+inline constexpr std::string_view kFullMessage = "the replicas' disks are full: delete old jobs";
+
+// A deletion that is refused with this says nothing about those of other jobs.
+inline constexpr std::string_view kMustStayMessage = "must stay until the jobs that read it have their copies";
+
 // A job whose error has one of these runs again once a repeat has brought back what it lacked.
 inline constexpr std::string_view kLostInputMessage = "the store no longer has the job's input";
 inline constexpr std::string_view kLostProgramMessage = "the job's program is no longer in the store";
@@ -48,6 +53,9 @@ class StoreError : public Error {
 
   [[nodiscard]] Kind kind() const { return kind_; }
   [[nodiscard]] bool worth_retrying() const { return kind_ == Kind::kUnavailable || kind_ == Kind::kUnknown; }
+  [[nodiscard]] bool says(std::string_view message) const {
+    return std::string_view(what()).find(message) != std::string_view::npos;
+  }
   // The command line's exit code.
   [[nodiscard]] int exit_code() const {
     if (kind_ == Kind::kRejected) return 1;

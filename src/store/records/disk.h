@@ -94,6 +94,8 @@ class Disk {
   // When to poll next. A real disk wakes the transport instead.
   [[nodiscard]] virtual Time next_poll() const { return kNever; }
   virtual uint64_t free_bytes() = 0;
+  // What the tables that were set aside or abandoned take, until the operator deletes them.
+  virtual uint64_t set_aside_bytes() = 0;
 
   // What the latest check has found of all that later writes will rely on. One begins whenever the table is
   // opened, and judges it as it was before any write.

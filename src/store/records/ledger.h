@@ -48,10 +48,9 @@
 #include "store/records/record.h"
 #include "store/records/rule.h"
 #include "store/rpc/executor.h"
+#include "store/store_error.h"
 
 namespace lazuli::store {
-
-inline constexpr std::string_view kFullMessage = "the replicas' disks are full: delete old jobs";
 
 class Ledger {
  public:
@@ -73,6 +72,7 @@ class Ledger {
   [[nodiscard]] bool is_checked() const { return is_checked_; }
   [[nodiscard]] uint64_t damage_count() const { return damage_count_; }
   [[nodiscard]] uint64_t free_bytes() const { return disk_.free_bytes(); }
+  [[nodiscard]] uint64_t set_aside_bytes() const { return disk_.set_aside_bytes(); }
   [[nodiscard]] bool nearly_full() const { return free_bytes() < kReserveBytes; }
   [[nodiscard]] Room room() const;
 

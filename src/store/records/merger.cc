@@ -82,6 +82,17 @@ uint64_t Merger::free_bytes(uint64_t unheard_bytes) const {
   return disks[kReplicas - kMajority];
 }
 
+uint64_t Merger::most_free_bytes() const {
+  std::array<uint64_t, kReplicas> disks{};
+  for (const size_t peer : peers_.others()) {
+    const Source& source = sources_.at(peer);
+    disks.at(peer) = peers_.up(peer) && source.free_bytes ? *source.free_bytes + source.set_aside_bytes : UINT64_MAX;
+  }
+  disks.at(peers_.self()) = ledger_.free_bytes() + ledger_.set_aside_bytes();
+  std::ranges::sort(disks);
+  return disks[kReplicas - kMajority];
+}
+
 std::optional<uint64_t> Merger::unix_ms_of(size_t peer) const {
   const std::optional<Duration>& offset = sources_.at(peer).unix_offset;
   if (!offset) return std::nullopt;
@@ -221,7 +232,6 @@ Task<> Merger::pull(size_t replica, bool& is_complete) {
     if (source.lives.empty() || source.lives.back() != page.standing().life())
       source.lives.push_back(page.standing().life());
     if (source.lives.size() > kRememberedLives) source.lives.pop_front();
-    source.free_bytes = page.standing().free_bytes();
     source.unix_offset =
         std::chrono::milliseconds(page.standing().unix_ms()) - rpc_.executor().now().time_since_epoch();
     co_await merge_page(replica, page);
@@ -266,7 +276,10 @@ Task<Reply> Merger::ask_for_page(size_t replica, const Cursor& cursor) {
   request.mutable_merge()->set_digest(bytes_of(ledger_.digest()));
   // If it became merged only now, what it had acknowledged before would come to count.
   request.mutable_merge()->set_is_retired(is_retired_ && is_merged(&Source::read_life));
-  co_return co_await ask(replica, std::move(request));
+  Reply page = co_await ask(replica, std::move(request));
+  sources_.at(replica).free_bytes = page.standing().free_bytes();
+  sources_.at(replica).set_aside_bytes = page.standing().set_aside_bytes();
+  co_return page;
 }
 
 Task<> Merger::copy(size_t replica, std::vector<std::string> keys, const Standing& listed_in) {
@@ -313,6 +326,7 @@ Reply Merger::answer_merge(std::optional<size_t> asker, const Cursor& cursor) {
     standing.set_has_more_debts(true);
   }
   standing.set_free_bytes(ledger_.free_bytes());
+  standing.set_set_aside_bytes(ledger_.set_aside_bytes());
   standing.set_is_retired(is_retired_);
   return page;
 }

@@ -74,6 +74,9 @@ class Merger {
   // What a majority of the disks has room for, as last heard. A peer that has not been heard since the start
   // is taken to have `unheard_bytes`.
   [[nodiscard]] uint64_t free_bytes(uint64_t unheard_bytes) const;
+  // The most that a majority may have room for, once the operator has deleted what was set aside. A peer
+  // that is down, or has not been heard, may have any amount.
+  [[nodiscard]] uint64_t most_free_bytes() const;
   // About what a peer's clock says now, if it has been heard since the start.
   [[nodiscard]] std::optional<uint64_t> unix_ms_of(size_t peer) const;
   // Throws StoreError (kUnavailable) unless serving, and not retired.
@@ -125,6 +128,7 @@ class Merger {
     std::optional<Detour> detour;
     LogPosition heard;  // How far `on_left_out` has been told.
     std::optional<uint64_t> free_bytes;
+    uint64_t set_aside_bytes = 0;
     std::optional<Duration> unix_offset;  // As in WallClock.
     std::optional<Future<bool>> resting;
     uint64_t pages_given = 0;  // To it, unless it had retired.

@@ -190,6 +190,17 @@ uint64_t SqliteDisk::free_bytes() {
   return bytes < HeldRoom::kBallastBytes + kLastReserveBytes ? bytes : bytes + trapped_bytes_;
 }
 
+uint64_t SqliteDisk::set_aside_bytes() {
+  uint64_t bytes = 0;
+  std::error_code error;
+  for (std::filesystem::directory_iterator file(folder_, error), end; file != end; file.increment(error)) {
+    const std::string name = file->path().filename();
+    if (name.starts_with(kFileName) || name.find(kFileName) == std::string::npos) continue;
+    if (const uint64_t size = file->file_size(error); !error) bytes += size;
+  }
+  return bytes;
+}
+
 Disk::Structure SqliteDisk::structure() { return check_ ? check_->verdict() : Structure::kUnchecked; }
 
 void SqliteDisk::check_structure() {

@@ -38,6 +38,7 @@ class SqliteDisk : public Disk {
   void write(Change change, std::function<void(Result)> done) override;
   void poll(Time now) override;
   uint64_t free_bytes() override;
+  uint64_t set_aside_bytes() override;
   Structure structure() override;
   void check_structure() override;
   void reopen() override;

@@ -60,6 +60,7 @@ class SimDisk : public Disk {
   void poll(Time now) override;
   [[nodiscard]] Time next_poll() const override;
   uint64_t free_bytes() override;
+  uint64_t set_aside_bytes() override { return aside_bytes; }
   void reopen() override;
   void set_aside() override;
   void abandon() override;
@@ -76,6 +77,7 @@ class SimDisk : public Disk {
   std::vector<MemoryTable> abandoned;
   Room room = Room::kPlenty;
   uint64_t plenty_bytes = uint64_t{1} << 40;
+  uint64_t aside_bytes = 0;
   Duration max_sync_time = 1ms;
   // How long a commit can be read before its `done` is called.
   Duration news_delay{};
