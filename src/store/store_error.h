@@ -20,7 +20,8 @@ inline constexpr std::string_view kUncertainMessage =
 inline constexpr std::string_view kFullMessage = "the replicas' disks are full: delete old jobs";
 
 // A deletion that is refused with this says nothing about those of other jobs.
-inline constexpr std::string_view kMustStayMessage = "must stay until the jobs that read it have their copies";
+inline constexpr std::string_view kMustStayMessage =
+    "must stay until the jobs that read it have their copies";
 
 // A job whose error has one of these runs again once a repeat has brought back what it lacked.
 inline constexpr std::string_view kLostInputMessage = "the store no longer has the job's input";

@@ -86,7 +86,8 @@ uint64_t Merger::most_free_bytes() const {
   std::array<uint64_t, kReplicas> disks{};
   for (const size_t peer : peers_.others()) {
     const Source& source = sources_.at(peer);
-    disks.at(peer) = peers_.up(peer) && source.free_bytes ? *source.free_bytes + source.set_aside_bytes : UINT64_MAX;
+    disks.at(peer) =
+        peers_.up(peer) && source.free_bytes ? *source.free_bytes + source.set_aside_bytes : UINT64_MAX;
   }
   disks.at(peers_.self()) = ledger_.free_bytes() + ledger_.set_aside_bytes();
   std::ranges::sort(disks);

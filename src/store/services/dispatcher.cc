@@ -254,24 +254,31 @@ void Dispatcher::end(const Hash& id, const std::optional<Stats>& saved) {
   set_followers(job, {});
   queue_.remove(id, saved);
   if (queue_.has_waiting() || is_row(id)) resting_.set(true);
-  if (job.root) stop(job.root->node, id, job.root->lease.attempt());
+  // The root of a saved job has ended by itself, and any other is stopped when it reports.
+  if (job.root && !saved) doubt(job.root->node, id, job.root->lease.attempt());
 }
 
-void Dispatcher::stop(const net::Peer& node, const Hash& id, uint64_t attempt) {
+void Dispatcher::stop(const net::Peer& node, const Hash& id, uint64_t attempt, const JobView& end) {
   Request request;
   request.mutable_stop_root()->set_job(bytes_of(id));
   request.mutable_stop_root()->set_attempt(attempt);
-  const Outcome::Kind outcome = ledger_.outcome_of(id);
-  request.mutable_stop_root()->set_keeps_remains(outcome != Outcome::NONE && outcome != Outcome::SAVED);
-  request.mutable_stop_root()->set_has_ended(ledger_.has_ended(id));
+  request.mutable_stop_root()->set_keeps_remains(end.outcome && end.outcome->kind() != Outcome::SAVED);
+  request.mutable_stop_root()->set_has_ended(end.outcome || end.deleted);
   rpc_.notify(node, request);
 }
 
-// After a restore, or the loss of two disks, nobody could see or cancel it.
-Task<> Dispatcher::stop_if_lost(net::Peer node, Hash id, uint64_t attempt) {
+void Dispatcher::doubt(const net::Peer& node, const Hash& id, uint64_t attempt) {
+  if (strays_.insert(id).second) rpc_.executor().spawn(stop_if_over(node, id, attempt));
+}
+
+// See Note [Final steps]. If this fails, the root's next report has it tried again.
+Task<> Dispatcher::stop_if_over(net::Peer node, Hash id, uint64_t attempt) {
   try {
-    const JobView seen = co_await read_job(quorum_, id);
-    if (!seen.job && seen.view.certain() && !jobs_.contains(id)) stop(node, id, attempt);
+    JobView seen = co_await read_job(quorum_, id);
+    if (seen.deleted || seen.outcome) co_await write_back(quorum_, id, seen);
+    // After a restore, or the loss of two disks, nobody could see or cancel it.
+    const bool is_lost = !seen.job && seen.view.certain() && !jobs_.contains(id);
+    if (seen.deleted || seen.outcome || is_lost) stop(node, id, attempt, seen);
   } catch (const StoreError& error) {
     spdlog::debug("job {}: {}", id.hex(), error.what());
   }
@@ -281,11 +288,7 @@ Task<> Dispatcher::stop_if_lost(net::Peer node, Hash id, uint64_t attempt) {
 void Dispatcher::on_report(const net::Peer& node, const Attempt& report) {
   const Hash id = Hash::from_bytes(report.job());
   const JobPointer job = find_or_track(id);
-  if (!job) {
-    if (ledger_.has_ended(id)) return stop(node, id, report.attempt());
-    if (strays_.insert(id).second) rpc_.executor().spawn(stop_if_lost(node, id, report.attempt()));
-    return;
-  }
+  if (!job) return doubt(node, id, report.attempt());
   kill_warnings_.on_sign_of_life(node, now());
   std::optional<Root>& root = job->root;
   if (report.has_crash()) {

@@ -14,9 +14,9 @@
 //        that
 //        +---------------------------------+-------------------------------------+
 //
-// A lease exists only once its root has begun. So a live root is stopped only at its own request, or for a
-// successor that runs, and a replica that is cut off from its peers or from the nodes disturbs nothing.
-// restart_rules.h says when a job is given up.
+// A lease exists only once its root has begun. So a live root is stopped only at its own request, for a
+// successor that runs, or for what a majority holds, and a replica that is cut off from its peers or from the
+// nodes disturbs nothing. restart_rules.h says when a job is given up.
 //
 // Of a sweep, it tracks as jobs only the rows that have had a root, and the next few: see dispatcher_rows.cc.
 #pragma once
@@ -71,6 +71,8 @@ class Dispatcher {
     return roster_.nodes().contains(net::Peer::from_bytes(lease.node()));
   }
   Future<Reply> ask_root(const Lease& lease, const Request& request);
+  // Whether that many of its rows are held.
+  [[nodiscard]] bool holds_rows_singly(const Hash& sweep, uint32_t unended_rows) const;
   // Adds what the root last reported.
   void describe(const Hash& id, JobStatus& status) const;
   [[nodiscard]] bool is_waiting(const Hash& id) const { return jobs_.contains(id) && queue_.is_waiting(id); }
@@ -114,7 +116,8 @@ class Dispatcher {
     std::string last_crash;
     std::set<net::Peer> late_nodes;   // Passed over since it last got a root.
     std::vector<uint32_t> followers;  // Rows that are kept for its root.
-    bool is_held = false;
+    bool is_held = false;             // By this replica's records.
+    bool is_reading_hold = false;
     bool tending = false;
     bool ended = false;
   };
@@ -140,11 +143,15 @@ class Dispatcher {
   Task<> await_last_snapshot(Hash id);
   void follow_hold(Job& job);
   void set_aside(Job& job);
+  Task<> set_aside_if_held(JobPointer job);
   void wake_waiters(const Hash& id);
   void on_outcome(const Hash& id, const Record& outcome);
-  void stop(const net::Peer& node, const Hash& id, uint64_t attempt);
+  // `end` is what a majority holds of a job that has ended.
+  void stop(const net::Peer& node, const Hash& id, uint64_t attempt, const JobView& end = {});
 
-  Task<> stop_if_lost(net::Peer node, Hash id, uint64_t attempt);
+  // For a job that this replica does not track.
+  void doubt(const net::Peer& node, const Hash& id, uint64_t attempt);
+  Task<> stop_if_over(net::Peer node, Hash id, uint64_t attempt);
 
   // In dispatcher_rows.cc.
   Sweep* sweep_of(const Hash& row);
@@ -208,7 +215,7 @@ class Dispatcher {
   std::map<Hash, Sweep> sweeps_;
   JobQueue queue_;           // Of the same jobs.
   std::vector<Hash> needy_;  // At the last patrol.
-  std::set<Hash> strays_;    // Unknown jobs whose roots have reported, while they are being looked up.
+  std::set<Hash> strays_;    // Untracked jobs that have roots, while they are being looked up.
   std::multimap<Hash, Future<bool>> awaiting_end_;
   std::map<net::Peer, Time> shunned_until_;  // Lost roots, which the roster may still list.
   Time alone_at_ = Time::min();              // When both peers were last seen to be down.

@@ -188,6 +188,7 @@ Task<> Dispatcher::rescue(Job& job) {
   const Hash submission = submission_of(job.id);
   if (seen.deleted || outcome_in(seen.view.find(Kind::kOutcome, submission))) co_return end(submission);
   if (seen.outcome) co_return end(job.id);
+  if (means_held(seen.hold_rank)) co_return;
   // The record of a submission that was cut short may be here alone, and a root must find it at any replica.
   if (!seen.job)
     co_await quorum_.write(make_record(key_of(Kind::kJob, submission), 0, job.record->SerializeAsString()));
@@ -289,7 +290,7 @@ Task<> Dispatcher::order_root(Job& job, JobQueue::Choice choice, Lease lease, Co
   *request.mutable_run_root() = order_for(job, lease, code->bundle);
   request.mutable_run_root()->MergeFrom(rows);
   const bool has_begun = (co_await rpc_.call(node, request, kOrderTimeout)).running();
-  if (job.ended) co_return stop(node, job.id, lease.attempt());
+  if (job.ended) co_return doubt(node, job.id, lease.attempt());
   if (has_begun) {
     if (!last_node.empty())
       spdlog::info("job {} moves from {} to {}", job.id.hex(), last_node, lease.node_name());

@@ -35,17 +35,39 @@ Task<bool> Dispatcher::feeds_another(Hash id) {
   co_return co_await feeder_.is_needed(id);
 }
 
-// The time that it has run counts against its limit, and it keeps what it has learnt.
 void Dispatcher::set_aside(Job& job) {
-  if (!job.is_held || !job.root || job.root->lease.is_over()) return;
-  Lease lease = job.root->renewed_lease();
+  if (job.is_held && job.root && !job.root->lease.is_over() && !std::exchange(job.is_reading_hold, true))
+    rpc_.executor().spawn(set_aside_if_held(jobs_.at(job.id)));
+}
+
+// See Note [Final steps]. The time that it has run counts against its limit, and it keeps what it has learnt.
+Task<> Dispatcher::set_aside_if_held(JobPointer job) {
+  const uint64_t attempt = job->root.value().lease.attempt();
+  bool is_held = false;
+  try {
+    const View view =
+        co_await quorum_.read({key_of(Kind::kHold, job->id), key_of(Kind::kHold, submission_of(job->id))});
+    if (means_held(hold_rank_in(view, job->id))) co_await quorum_.write_back(view);
+    is_held = means_held(hold_rank_in(view, job->id));
+  } catch (const StoreError& error) {
+    spdlog::debug("job {}: {}", job->id.hex(), error.what());
+  }
+  job->is_reading_hold = false;
+  const Root& root = job->root.value();
+  if (!is_held || !job->is_held || job->ended || root.lease.attempt() != attempt || root.lease.is_over())
+    co_return;
+  Lease lease = root.renewed_lease();
   lease.set_is_over(true);
   lease.set_was_held(true);
   lease.clear_followers();
-  stop(job.root->node, job.id, lease.attempt());
-  set_followers(job, {});
-  adopt(job, lease);
-  store_lease(job, lease);
+  stop(root.node, job->id, attempt);
+  set_followers(*job, {});
+  adopt(*job, lease);
+  store_lease(*job, lease);
+}
+
+bool Dispatcher::holds_rows_singly(const Hash& sweep, uint32_t unended_rows) const {
+  return unended_rows > 0 && std::ranges::count(rows_of(sweep), true, &Job::is_held) == unended_rows;
 }
 
 }  // namespace lazuli::store

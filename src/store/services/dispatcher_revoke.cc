@@ -40,8 +40,8 @@ Task<> Dispatcher::cancel_sweep(Hash id, std::string reason) {
     *own.mutable_stats() = row->root->stats();
     records.push_back(outcome_record(row->id, 0, own));
   }
-  co_await settle(quorum_, id, std::move(outcome));
-  if (!records.empty()) co_await succeeds(quorum_.write(std::move(records)));
+  if (co_await settle(quorum_, id, std::move(outcome)) && !records.empty())
+    co_await succeeds(quorum_.write(std::move(records)));
 }
 
 Task<> Dispatcher::cancel(JobPointer job) {

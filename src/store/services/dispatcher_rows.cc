@@ -132,7 +132,7 @@ void Dispatcher::describe_sweep(const Hash& id, JobStatus& status) const {
     if (!row->root) continue;
     Stats& stats = *status.mutable_stats();
     stats.set_cpu_seconds(stats.cpu_seconds() + cpu_seconds_of_all_runs(row->root->stats()));
-    if (queue_.is_waiting(row->id)) continue;
+    if (queue_.is_waiting(row->id) || row->is_held) continue;
     status.mutable_rows()->set_running(status.rows().running() + 1);
     const Progress& reported = row->root->report.progress();
     roots.insert(row->root->node);

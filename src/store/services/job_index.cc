@@ -31,7 +31,9 @@ std::optional<JobState> JobIndex::Entry::final_state() const {
   if (rows == 0) return own;
   const RowCounts counts = row_counts();
   if (counts.saved() == rows) return SAVED;
-  if (own || counts.saved() + counts.failed() + counts.cancelled() < rows) return own;
+  // A cancellation that has cancelled no row came after the end, however late it was stored.
+  if (own && (own != CANCELLED || counts.cancelled() > 0)) return own;
+  if (counts.saved() + counts.failed() + counts.cancelled() < rows) return std::nullopt;
   return counts.failed() > 0 ? FAILED : CANCELLED;
 }
 
@@ -116,11 +118,13 @@ void JobIndex::note_row(Entry& sweep, uint32_t number, const Outcome& outcome) {
   if (!sweep.tally) sweep.tally = std::make_unique<Tally>();
   Tally& tally = *sweep.tally;
   if (tally.rows.size() < number) tally.rows.resize(number);
-  const Tally::Row row{static_cast<float>(cpu_seconds_of_all_runs(outcome.stats())), outcome.kind()};
+  const Tally::Row row{static_cast<float>(cpu_seconds_of_all_runs(outcome.stats())),
+                       static_cast<uint8_t>(outcome.kind()),
+                       tally.rows[number - 1].was_saved || outcome.kind() == Outcome::SAVED};
   const Tally::Row before = std::exchange(tally.rows[number - 1], row);
   if (before.kind != Outcome::NONE) --tally.by_kind.at(before.kind);
   if (row.kind != Outcome::NONE) ++tally.by_kind.at(row.kind);
-  if (before.kind != Outcome::SAVED) tally.result_bytes += outcome.result().size_bytes();
+  if (!before.was_saved) tally.result_bytes += outcome.result().size_bytes();
   sweep.cpu_seconds += row.cpu_seconds - before.cpu_seconds;
 }
 

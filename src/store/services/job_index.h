@@ -27,7 +27,8 @@ class JobIndex {
   struct Tally {
     struct Row {
       float cpu_seconds = 0;
-      Outcome::Kind kind = Outcome::NONE;
+      uint8_t kind = Outcome::NONE;
+      bool was_saved = false;  // Its result is the same each time, and counts once.
     };
     std::vector<Row> rows;
     std::array<uint32_t, kRanksInRound> by_kind{};

@@ -3,6 +3,31 @@
 #include "store/services/remains.h"
 
 namespace lazuli::store {
+namespace {
+
+// For a view of summaries.
+Task<> share_lone_records(Quorum& quorum, const View& view) {
+  std::map<std::string, size_t> copies;
+  for (const std::vector<Record>& held : view.held) {
+    for (const Record& summary : held) ++copies[summary.checksum()];
+  }
+  for (const auto& [key, summary] : view.records) {
+    if (copies[summary.checksum()] >= kMajority) continue;
+    const View whole = co_await quorum.read_from_all({key});
+    if (whole.records.empty()) throw_uncertain();
+    co_await quorum.write_back(whole);
+  }
+}
+
+}  // namespace
+
+uint64_t hold_rank_in(const View& view, const Hash& job) {
+  uint64_t rank = 0;
+  for (const Hash& folder : {job, submission_of(job)}) {
+    if (const Record* hold = view.find(Kind::kHold, folder)) rank = std::max(rank, hold->rank());
+  }
+  return rank;
+}
 
 JobView job_in(View view, const Hash& job) {
   JobView seen{std::move(view)};
@@ -12,10 +37,7 @@ JobView job_in(View view, const Hash& job) {
   seen.job = seen.view.get<JobRecord>(Kind::kJob, submission);
   seen.lease = seen.view.get<Lease>(Kind::kLease, job);
   seen.outcome = outcome_in(seen.view.find(Kind::kOutcome, job));
-  for (const Hash& folder : {job, submission}) {
-    if (const Record* hold = seen.view.find(Kind::kHold, folder))
-      seen.hold_rank = std::max(seen.hold_rank, hold->rank());
-  }
+  seen.hold_rank = hold_rank_in(seen.view, job);
   if (!is_row(job)) return seen;
   if (seen.job && row_number(job) > row_count(seen.job->rows())) {
     seen.job.reset();
@@ -135,20 +157,52 @@ Task<> write_back(Quorum& quorum, Hash job, JobView& seen) {
   std::rethrow_exception(failure);
 }
 
-Task<> settle(Quorum& quorum, Hash job, Outcome outcome, std::optional<uint64_t> attempt) {
+Task<bool> has_open_row(Quorum& quorum, Hash sweep, JobRecord record) {
+  // Rows start in order, so the last are the likeliest.
+  for (uint32_t row = row_count(record.rows()); row > 0;) {
+    std::vector<std::string> keys;
+    for (; row > 0 && keys.size() < kMostRowsInReply; --row)
+      keys.push_back(key_of(Kind::kOutcome, row_id(sweep, row)));
+    const auto lacks_one = [&](const View& view) {
+      return std::ranges::count_if(view.records, [](const auto& entry) {
+               return outcome_kind(entry.second) != Outcome::NONE;
+             }) < std::ssize(keys);
+    };
+    const View view = co_await quorum.read_summaries(keys);
+    if (lacks_one(view)) {
+      view.require_certain(record.witnesses());
+      co_return true;
+    }
+    if (co_await succeeds(share_lone_records(quorum, view))) continue;
+    // As in write_back().
+    for (size_t answer = 0; view.has_full_disk() && answer < view.answers.size(); ++answer) {
+      if (const View rest = view.without(answer); rest.certain(record.witnesses()) && lacks_one(rest))
+        co_return true;
+    }
+    unavailable("a majority of the replicas is unreachable, or has no room");
+  }
+  co_return false;
+}
+
+Task<bool> settle(Quorum& quorum, Hash job, Outcome outcome, std::optional<uint64_t> attempt) {
   JobView seen = co_await read_job(quorum, job);
-  const bool is_result = outcome.kind() == Outcome::SAVED;
   const auto is_settled = [&] {
-    return seen.deleted || (seen.outcome && (!is_result || seen.outcome->kind() == Outcome::SAVED));
+    return seen.deleted ||
+           (seen.outcome && (outcome.kind() != Outcome::SAVED || seen.outcome->kind() != Outcome::CANCELLED));
   };
   if (is_settled()) co_await write_back(quorum, job, seen);
-  if (is_settled()) co_return;
+  if (is_settled()) co_return false;
   if (outcome.kind() == Outcome::CLUSTER_FAILURE && attempt && seen.lease && seen.lease->attempt() > *attempt)
     reject("the job has another root");
-  if (!is_result) co_await gather_output(quorum, job);
+  // The program's own end is the same in every run, and so denies nothing.
+  if (outcome.kind() < Outcome::PROGRAM_FAILURE)
+    seen.view.require_certain(seen.job.value_or(JobRecord()).witnesses());
+  if (is_sweep(job) && seen.job && !co_await has_open_row(quorum, job, *seen.job)) co_return false;
+  if (outcome.kind() != Outcome::SAVED) co_await gather_output(quorum, job);
   if (outcome.root().empty() && seen.lease) outcome.set_root(seen.lease->node_name());
   const Record* last = seen.view.find(Kind::kOutcome, job);
   co_await quorum.write(outcome_record(job, last == nullptr ? 0 : round_of(*last), outcome));
+  co_return true;
 }
 
 }  // namespace lazuli::store

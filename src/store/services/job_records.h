@@ -55,6 +55,8 @@ Task<RowPage> read_page(Quorum& quorum, const JobRecord& sweep, int page);
 // The record that a row would have as a job of its own. Any other job's is returned as it is.
 Task<JobRecord> own_record(Quorum& quorum, Hash job, JobRecord record);
 
+// As in JobView.
+uint64_t hold_rank_in(const View& view, const Hash& job);
 // What the view, which has read the keys that read_job does, says of the job.
 JobView job_in(View view, const Hash& job);
 // Does not write back.
@@ -65,9 +67,21 @@ Task<JobView> read_job(Quorum& quorum, Hash job);
 // So `seen` then becomes what such a read would have seen, if that is certain.
 Task<> write_back(Quorum& quorum, Hash job, JobView& seen);
 
-// Stores the outcome at a majority, unless the job is seen to have one: then that is stored there instead.
-// Two that race are both stored, and the higher rank stays. So a result is stored in any case. A root gives
-// its `attempt`, since one that has been replaced may not fail the job for the cluster's reasons.
-Task<> settle(Quorum& quorum, Hash job, Outcome outcome, std::optional<uint64_t> attempt = {});
+// Whether it is certain that some row has no outcome at a majority. If not, all their outcomes are at one.
+Task<bool> has_open_row(Quorum& quorum, Hash sweep, JobRecord record);
+
+// Note [Final steps]
+// A replica's own records may be behind, or may have a write that no other has. So they only say when to
+// look. Whatever cannot be undone rests on what a majority holds:
+//
+//     ending a job or a sweep     settle(), through which every such decision passes
+//     finding a user over quota   DiskShares::judge
+//     stopping a root             Dispatcher::stop_if_over, and set_aside_if_held
+//
+// Stores the outcome at a majority, unless the job is seen to have ended: then that end is stored there
+// instead. Only a result replaces a cancellation. Two that race are both stored, and the higher rank stays. A
+// root gives its `attempt`, since one that has been replaced may not fail the job for the cluster's reasons.
+// Returns whether it stored this one.
+Task<bool> settle(Quorum& quorum, Hash job, Outcome outcome, std::optional<uint64_t> attempt = {});
 
 }  // namespace lazuli::store

@@ -114,7 +114,7 @@ JobStatus JobService::status_of(const Hash& id, const JobRecord& job, const std:
   }
   if (is_sweep(id)) add_tally(id, status);
   if (!is_finished(status.state())) dispatcher_.describe(id, status);
-  if (!is_finished(status.state())) show_hold(ledger_.is_held(id), status);
+  if (!is_finished(status.state())) show_hold(is_held(id), status);
   status.mutable_stats()->set_compile_seconds(job.compile_seconds());
   return status;
 }
@@ -348,11 +348,7 @@ Task<Reply> JobService::cancel(const net::Identity& identity, Hash id) {
   // Its answer may have to deny a result.
   if (!seen.outcome) seen.view.require_certain(seen.job.value().witnesses());
   if (is_sweep(id)) {
-    co_await index_.update();
-    const JobIndex::Entry* known = index_.find(id);
-    // The outcomes that say so may be here alone.
-    if (known == nullptr || !known->final_state() || !co_await succeeds(share_rows(id)))
-      co_await dispatcher_.cancel_sweep(id, {});
+    co_await dispatcher_.cancel_sweep(id, {});
     co_return co_await report(id, co_await look_up(identity, id), false);
   }
   co_await dispatcher_.await_last_snapshots(id);
@@ -409,6 +405,7 @@ Task<std::optional<JobRecord>> JobService::remove(const net::Identity& identity,
   bool has_ended = seen.outcome.has_value();
   if (is_sweep(id)) {
     // On full disks, this replica's own count must do.
+    if (ledger_.room() != Room::kLast) co_await merger_.catch_up();
     co_await index_.update();
     JobStatus status = status_of(id, seen.job.value(), std::nullopt, seen.outcome);
     if (!is_finished(status.state())) status = (co_await report_sweep(id, seen, false)).jobs(0);

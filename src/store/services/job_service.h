@@ -77,8 +77,11 @@ class JobService {
   [[nodiscard]] std::vector<Hash> find_newest(const net::Identity& identity, const Page& page,
                                               Reply& reply) const;
   Task<> share_outcomes(Reply& page, std::vector<Record> unshared);
+  Task<> share_ends_of_sweeps(Reply& page);
   Task<> drop_uncertain(Reply& page);
   // In job_service_rows.cc.
+  // By this replica's records. So is a sweep whose unfinished rows all are.
+  [[nodiscard]] bool is_held(const Hash& job) const;
   void add_tally(const Hash& sweep, JobStatus& status) const;
   Task<Reply> report_sweep(Hash id, const JobView& seen, bool waiting);
   Task<> share_rows(Hash sweep);

@@ -83,7 +83,7 @@ std::vector<Hash> JobService::find_newest(const net::Identity& identity, const P
       return true;
     const std::optional<JobState> state = job.final_state();
     if (state ? wants(page, *state)
-              : wants(page, QUEUED) || (wants(page, HELD) && ledger_.is_held(place.second)) ||
+              : wants(page, QUEUED) || (wants(page, HELD) && is_held(place.second)) ||
                     (wants(page, RUNNING) && !dispatcher_.is_waiting(place.second)))
       ids.push_back(place.second);
     return ids.size() < most;
@@ -126,11 +126,7 @@ Task<Reply> JobService::list(const net::Identity& identity, const Page& page) {
     bytes += status.ByteSizeLong();
   }
   if (!unshared.empty()) co_await share_outcomes(reply, std::move(unshared));
-  for (JobStatus& status : *reply.mutable_jobs()) {
-    const Hash id = Hash::from_bytes(status.id());
-    if (is_sweep(id) && is_finished(status.state()) && !co_await succeeds(share_rows(id)))
-      status.set_state(RUNNING);
-  }
+  co_await share_ends_of_sweeps(reply);
   if (reply.incomplete()) co_await drop_uncertain(reply);
   const auto unwanted = std::ranges::remove_if(
       *reply.mutable_jobs(), [&](const JobStatus& job) { return !wants(page, job.state()); });
@@ -154,6 +150,31 @@ Task<> JobService::share_outcomes(Reply& page, std::vector<Record> unshared) {
     } else {
       jobs.erase(listed);
       if (!seen.deleted) page.set_incomplete(true);
+    }
+  }
+}
+
+// Likewise for the outcomes of their rows.
+Task<> JobService::share_ends_of_sweeps(Reply& page) {
+  auto& jobs = *page.mutable_jobs();
+  for (auto listed = jobs.begin(); listed != jobs.end();) {
+    const Hash id = Hash::from_bytes(listed->id());
+    try {
+      if (is_sweep(id) && is_finished(listed->state()) && !co_await succeeds(share_rows(id))) {
+        const auto sweep = ledger_.get_as<JobRecord>(key_of(Kind::kJob, id));
+        if (!sweep) throw_uncertain();
+        // An outcome of its own has ended it, whatever becomes of its rows'.
+        const bool is_ended_whole =
+            ledger_.has_ended(id) && state_of(ledger_.outcome_of(id)) == listed->state();
+        if (!is_ended_whole && co_await has_open_row(quorum_, id, *sweep)) {
+          if (ledger_.has_ended(id)) throw_uncertain();
+          listed->set_state(RUNNING);
+        }
+      }
+      ++listed;
+    } catch (const StoreError&) {
+      listed = jobs.erase(listed);
+      page.set_incomplete(true);
     }
   }
 }

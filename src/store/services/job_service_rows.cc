@@ -12,6 +12,15 @@ constexpr size_t kMostUncheckedBytes = 4 * kMaxTailBytes;
 
 }  // namespace
 
+bool JobService::is_held(const Hash& job) const {
+  if (ledger_.is_held(job)) return true;
+  const JobIndex::Entry* sweep = is_sweep(job) ? index_.find(job) : nullptr;
+  if (sweep == nullptr) return false;
+  const RowCounts counts = sweep->row_counts();
+  return dispatcher_.holds_rows_singly(
+      job, counts.total() - counts.saved() - counts.failed() - counts.cancelled());
+}
+
 // The status has the sweep's own outcome, if it has one.
 void JobService::add_tally(const Hash& sweep, JobStatus& status) const {
   const JobIndex::Entry* entry = index_.find(sweep);
@@ -27,7 +36,7 @@ void JobService::add_tally(const Hash& sweep, JobStatus& status) const {
   if (status.state() == SAVED) {
     status.clear_error();
     status.clear_cluster_failure();
-  } else if (status.state() == FAILED && status.error().empty()) {
+  } else if (status.state() == FAILED && (status.error().empty() || entry->outcome == Outcome::CANCELLED)) {
     status.set_error(fmt::format("{} of its {} rows failed", counts.failed(), counts.total()));
     status.set_cluster_failure(entry->tally && entry->tally->by_kind[Outcome::PROGRAM_FAILURE] == 0);
   }
@@ -65,7 +74,7 @@ Task<Reply> JobService::rows(const net::Identity& identity, const GetRows& reque
   const int page = page_of(sweep.rows(), first);
   const RowPage words = co_await read_page(quorum_, sweep, page);
 
-  std::vector keys{tombstone_key(id), key_of(Kind::kOutcome, id)};
+  std::vector keys{tombstone_key(id), key_of(Kind::kOutcome, id), key_of(Kind::kHold, id)};
   std::vector<uint32_t> numbers;
   uint64_t bytes = 0;
   for (const uint32_t number : request.numbers()) {
@@ -75,6 +84,8 @@ Task<Reply> JobService::rows(const net::Identity& identity, const GetRows& reque
     numbers.push_back(number);
     const std::optional<Record> known =
         ledger_.summary(keys.emplace_back(key_of(Kind::kOutcome, row_id(id, number))));
+    if (!known || outcome_kind(*known) == Outcome::NONE)
+      keys.push_back(key_of(Kind::kHold, row_id(id, number)));
     bytes += known ? known->value_bytes() : kReplyBytes / kMostRowsInReply;
   }
   View view = co_await quorum_.read(std::move(keys));
@@ -101,7 +112,7 @@ Task<Reply> JobService::rows(const net::Identity& identity, const GetRows& reque
     Manifest& result = *reply.add_results();
     if (!outcome) {
       if (ledger_.has(Kind::kLease, row) && !dispatcher_.is_waiting(row)) status.set_state(RUNNING);
-      if (ledger_.is_held(row)) status.set_state(HELD);
+      if (means_held(hold_rank_in(view, row))) status.set_state(HELD);
       continue;
     }
     status.set_state(state_of(outcome->kind()));
