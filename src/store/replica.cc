@@ -47,7 +47,7 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
               [this](const Record& record) { dispatcher_.on_left_out(record); }),
       quorum_(rpc_, peers_, vetting_, ledger_, merger_, settings.broken),
       roster_(rpc_, peers_, ledger_),
-      shares_(executor_, ledger_, merger_, allowances_),
+      shares_(executor_, ledger_, merger_, quorum_, allowances_),
       code_(rpc_, peers_, quorum_, compiler),
       dispatcher_(rpc_, peers_, ledger_, merger_, quorum_, roster_, code_, feeder_),
       modules_(ledger_, merger_, quorum_, compiler),
@@ -203,7 +203,7 @@ Task<Reply> Replica::answer_user(const net::Peer& from, const net::Identity& ide
       break;
     }
     case Request::kPush:
-      shares_.require_room(identity.user);
+      co_await shares_.require_room(identity.user);
       (co_await quorum_.read({})).require_room();
       co_return co_await pushes_.push(identity, {acting_user(identity, request.push().user()), from},
                                       request.push());
@@ -262,7 +262,7 @@ Reply Replica::find_gone_data(const Keys& folders) {
 }
 
 Task<Reply> Replica::answer_about_data(const net::Identity& identity, const DataRequest& request) {
-  if (request.has_put()) shares_.require_room(identity.user);
+  if (request.has_put()) co_await shares_.require_room(identity.user);
   if (request.has_copy()) {
     Reply chunk = co_await jobs_.result_chunk(identity, request.copy().chunk());
     PutChunk put;

@@ -24,6 +24,11 @@ class Allowances {
   void on_stored(const Record& record);
   // As they hold now, by user. Throws StoreError.
   const std::map<std::string, Allowance>& by_user();
+  // Without waiting for on_stored(). Throws StoreError.
+  void read_again() {
+    life_ = 0;
+    by_user();
+  }
   // If the records cannot be read just now, it is as they last were.
   std::optional<uint64_t> quota_of(const std::string& user);
 

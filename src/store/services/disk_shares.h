@@ -2,6 +2,13 @@
 // free. So one user can take half of the disks, and n users who all try get a part in n + 1 each. One thread.
 // A quota from the operator takes the place of that rule.
 //
+// A user is charged only for what they can free. All of it can refuse them more, but only the first kind can
+// fail a job:
+//
+//     kept       their jobs, pushes and data, with deleted data of theirs that their own jobs have
+//     loose      their uploads that no job or name has
+//     borrowed   others' deleted data that their jobs have
+//
 // The counts follow this replica's log, and are made again in each life, in the background. A replica that
 // is short of room leaves chunks out, and so cannot count them. It sends whoever brings one to its peers.
 #pragma once
@@ -11,69 +18,92 @@
 #include <map>
 #include <string>
 
-#include "store/records/merger.h"
+#include "store/records/quorum.h"
 #include "store/services/allowances.h"
 
 namespace lazuli::store {
 
 class DiskShares {
  public:
-  DiskShares(Executor& executor, Ledger& ledger, const Merger& merger, Allowances& allowances);
+  DiskShares(Executor& executor, Ledger& ledger, Merger& merger, Quorum& quorum, Allowances& allowances);
 
-  // Throws StoreError: kRefused if there is no room.
-  void require_room(const std::string& user);
-  // Likewise, or kUnavailable if this replica cannot tell.
-  void require_room_for_chunk(const std::string& user);
+  // Throws StoreError: kRefused if there is no room, or kUnavailable if this replica cannot tell.
+  Task<> require_room(std::string user);
+  // Likewise, as if the upload already had that size.
+  Task<> require_room_for_upload(std::string user, Hash upload, uint64_t bytes);
   // Likewise, as if that much more had been stored for the user.
-  void require_room_for_copy(const std::string& user, uint64_t bytes);
-  // Likewise for the owner of a job. But full disks take nobody's result, whoever has filled them, and give
-  // no measure of a share. It is then kUnavailable, so that the result waits. So it is until the owner
-  // has been over the share for some seconds.
-  void require_room_for_job(const Hash& job);
-  // Likewise, but a refusal is returned, as the job's outcome.
-  std::optional<Outcome> excess_of(const Hash& job);
-
+  Task<> require_room_for_copy(std::string user, uint64_t bytes);
+  // The job's outcome, if its owner has no room. But full disks take nobody's result, whoever has filled
+  // them, and give no measure of a share. It then throws kUnavailable, so that the result waits. So it does
+  // until the owner has been over the share for some seconds.
+  Task<std::optional<Outcome>> excess_of(Hash job);
   // The same, but only for a quota. Several chunks are checked before any is counted, so a result needs this
   // too. `more_bytes` are about to be stored.
-  std::optional<Outcome> excess_over_quota(const Hash& job, uint64_t more_bytes);
+  Task<std::optional<Outcome>> excess_over_quota(Hash job, uint64_t more_bytes);
 
   // Has the log read soon.
   void on_stored() { resting_.set(true); }
-  [[nodiscard]] const std::map<std::string, uint64_t>& bytes_by_user() const { return users_; }
+  [[nodiscard]] std::map<std::string, uint64_t> bytes_by_user() const;
 
  private:
-  using Account = std::pair<const std::string, uint64_t>;
+  struct Charges {
+    uint64_t kept_bytes = 0;
+    uint64_t loose_bytes = 0;
+    uint64_t borrowed_bytes = 0;
+    [[nodiscard]] uint64_t all_bytes() const { return kept_bytes + loose_bytes + borrowed_bytes; }
+  };
+  using Account = std::pair<const std::string, Charges>;
   // Records may come before the one that names their owner.
   struct Folder {
     Account* owner = nullptr;
     uint64_t bytes = 0;
     // What is counted for each record without a suffix, since another may replace it.
     std::vector<std::pair<Kind, uint32_t>> replaceable;
+    std::vector<Hash> uploads;  // A job's input and data.
+    // The rest is for an upload.
+    bool is_upload = false;
+    bool is_named = false;                            // It is data that has not been deleted.
+    absl::flat_hash_map<Account*, uint32_t> holders;  // How many of each user's jobs have it.
   };
 
-  Task<> follow();
-  Task<> read_log();
-  // Returns whether more may follow.
-  bool read_page();
+  Task<> judge(std::function<void()> check);
+  Task<std::optional<Outcome>> failure_of(std::function<void()> check);
+  void check_user(const std::string& user, uint64_t more_bytes) const;
+  void check_job(const Hash& job);
   [[nodiscard]] const Account* owner_of(const Hash& job) const;
   void require_counts(const std::string& user) const;
   Task<> watch(std::string user);
   [[nodiscard]] bool are_disks_full() const;
-  [[nodiscard]] uint64_t free_bytes(uint64_t more_bytes) const;
-  [[nodiscard]] bool is_within_share(const Account& account, uint64_t more_bytes = 0) const;
-  void check(const Account& account, uint64_t more_bytes = 0) const;
+  [[nodiscard]] std::optional<std::string> excess(const std::string& user, uint64_t bytes,
+                                                  uint64_t more_bytes, uint64_t free_bytes) const;
+  [[nodiscard]] std::optional<std::string> excess_of_kept(const Account& account,
+                                                          uint64_t more_bytes = 0) const;
+
+  // In disk_shares_count.cc.
+  Task<> follow();
+  Task<> read_log();
+  // Returns whether more may follow.
+  bool read_page();
   void count(const Record& summary);
-  void set_owner(Folder& folder, const std::string& user);
+  void count_uploads(const Hash& id, const JobRecord& job);
+  void forget(const Hash& id);
+  // Every change of a folder goes through this, so that the charges are always the sums over the folders.
+  template <typename Change>
+  void change(Folder& folder, const Change& change);
+  void charge(const Folder& folder, uint64_t bytes);
+  Account* account_of(const std::string& user);
   std::string owner_named_by(const Record& summary);
 
   Executor& executor_;
   Ledger& ledger_;
-  const Merger& merger_;
+  Merger& merger_;
+  Quorum& quorum_;
   Allowances& allowances_;
   Future<bool> resting_;
   uint64_t life_ = 0;
   uint64_t position_ = 0;
-  std::map<std::string, uint64_t> users_;
+  std::map<std::string, Charges> users_;
+  uint64_t loose_bytes_ = 0;                      // Of all users.
   std::map<std::string, Time> over_share_since_;  // Of users whose results wait, while disks are not full.
   absl::flat_hash_map<Hash, Folder> folders_;
 };

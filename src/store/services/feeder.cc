@@ -373,7 +373,7 @@ Task<std::optional<Manifest>> Feeder::copy_bytes(Job& job, Hash source, const Ma
 // Adds its write to those under way, and returns its hash.
 Task<std::string> Feeder::store_chunk(Job& job, std::string bytes, Writes& writes) {
   co_await await_writes(writes, kChunksUnderWay - 1);
-  if (!job.ended) co_await fail(job, shares_.excess_of(job.id));
+  if (!job.ended) co_await fail(job, co_await shares_.excess_of(job.id));
   if (job.ended) unavailable("the job has ended");
   Record chunk = chunk_record(job.id, std::move(bytes));
   const std::string hash = chunk.key().substr(chunk.key().size() - sizeof(Hash));

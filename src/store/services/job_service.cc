@@ -206,7 +206,7 @@ Task<Reply> JobService::input_chunk(const GetChunk& request) {
 
 Task<> JobService::put_result(PutChunk& request) {
   const Hash id = Hash::from_bytes(request.folder());
-  const std::optional<Outcome> failure = shares_.excess_of(id);
+  const std::optional<Outcome> failure = co_await shares_.excess_of(id);
   if (!failure) {
     std::vector<Record> records;
     records.push_back(chunk_record(id, std::move(*request.mutable_data())));
@@ -227,7 +227,7 @@ Task<Reply> JobService::save(const Save& request) {
   std::optional<Outcome> failure;
   const Manifest& result = request.outcome().result();
   if (!result.chunks().empty() || result.has_written())
-    failure = shares_.excess_over_quota(id, result.ByteSizeLong());
+    failure = co_await shares_.excess_over_quota(id, result.ByteSizeLong());
   if (failure) *failure->mutable_stats() = request.outcome().stats();
   co_await settle(quorum_, id, failure.value_or(request.outcome()), request.attempt());
   co_return co_await witnesses_.copy_of(id);

@@ -125,7 +125,7 @@ Task<Reply> JobService::rows(const net::Identity& identity, const GetRows& reque
 
 Task<> JobService::require_room_for_rows(Hash row) {
   if (ledger_.has_ended(submission_of(row))) co_return;
-  const std::optional<Outcome> failure = shares_.excess_of(row);
+  const std::optional<Outcome> failure = co_await shares_.excess_of(row);
   if (!failure) co_return;
   co_await settle(quorum_, submission_of(row), *failure);
   refuse("{}", failure->error());

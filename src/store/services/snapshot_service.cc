@@ -134,7 +134,7 @@ Task<SnapshotService::Slots> SnapshotService::bequest_for(std::string user, cons
   Slots slots;
   if (seen.outcome->kind() < Outcome::PROGRAM_FAILURE) slots = co_await list(job, /*must_be_sure=*/true);
   if (slots.empty()) reject("job {} has no snapshot to go on from", job.hex());
-  shares_.require_room_for_copy(user, stored_bytes_of(slots.front().snapshot().output()));
+  co_await shares_.require_room_for_copy(user, stored_bytes_of(slots.front().snapshot().output()));
   uint64_t bytes = 0;
   for (const SnapshotSlot& slot : slots) bytes += slot.ByteSizeLong();
   require_room(bytes);

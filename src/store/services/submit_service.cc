@@ -37,8 +37,12 @@ Task<Reply> SubmitService::prepare(Asker asker, Prepare& request) {
   Reply reply = co_await modules_.supply(*request.mutable_program(), request.lock());
   const Program& program = request.program();
   const bool cached = code_.is_cached(program);
-  // A refusal should not wait for a compilation.
-  if (!cached) (co_await quorum_.read({})).require_room();
+  // A refusal should not wait for a compilation, or for an upload's patience. A user's admission has already
+  // found a majority.
+  if (!cached || asker.user.empty()) {
+    const View view = co_await quorum_.read({});
+    if (!cached && !request.may_be_repeat()) view.require_room();
+  }
   const CodeService::Code code = co_await code_.compile(program, Compiler::Goal::kExecutable, asker);
   reply.set_uses_input(code->bundle.uses_input());
   reply.set_compile_seconds(cached ? 0 : code->seconds);
@@ -46,9 +50,9 @@ Task<Reply> SubmitService::prepare(Asker asker, Prepare& request) {
 }
 
 Task<> SubmitService::put_input(const net::Identity& identity, PutChunk& request) {
-  shares_.require_room_for_chunk(identity.user);
-  return uploads_.stage(identity.user, chunk_record(upload_folder(identity, request.folder()),
-                                                    std::move(*request.mutable_data())));
+  const Hash upload = upload_folder(identity, request.folder());
+  co_await shares_.require_room_for_upload(identity.user, upload, request.upload_bytes());
+  co_await uploads_.stage(identity.user, chunk_record(upload, std::move(*request.mutable_data())));
 }
 
 // The client may share the clock of a replica, so only the third replica can say which of two is wrong.
@@ -158,7 +162,7 @@ Task<JobRecord> SubmitService::create(const net::Identity& identity, const Commi
                                       const JobView& seen) {
   JobRecord job = describe(identity, request, seen);
   seen.view.require_room();
-  shares_.require_room(job.user());
+  co_await shares_.require_room(job.user());
   const auto entry = making_.emplace(job.user(), id);
   const absl::Cleanup made = [&] { making_.erase(entry); };
   if (!identity.is_member()) co_await require_place(job.user());
