@@ -24,6 +24,8 @@ void check_input_size(uint64_t bytes) {
   if (bytes > kMaxInputBytes) refuse("the input is over the limit of {} GiB", kMaxInputBytes >> 30);
 }
 
+Task<> finish(ChunkWriter& writer) { co_await writer.finish(); }
+
 }  // namespace
 
 Session::Session(net::Transport& transport, std::vector<net::Address> replicas, const Hash& secret,
@@ -68,6 +70,7 @@ Task<Reply> Session::ask(Request request) {
 Task<bool> Session::prepare(const Submission& submission, Commit& commit) {
   Request prepare;
   *prepare.mutable_prepare() = co_await lock(submission.program, submission.versions);
+  prepare.mutable_prepare()->set_may_be_repeat(!commit.first_use_of_key());
   for (const DataVersion& asked : commit.asked_data())
     *commit.add_data() = co_await find_data(asked.name(), asked.version(), submission.user, asked.owner());
   const Reply prepared = co_await ask(std::move(prepare));
@@ -117,8 +120,10 @@ Task<Hash> Session::submit(Submission submission, std::string user) {
   bool may_have_parts = uploads || commit.has_rows();
   std::exception_ptr refusal;
   try {
-    if (uploads) *commit.mutable_input() = co_await upload(submission, nonce);
-    co_await upload_pages(std::move(pages), nonce);
+    Refusal no_room;
+    Refusal* if_repeat = commit.first_use_of_key() ? nullptr : &no_room;
+    if (uploads) *commit.mutable_input() = co_await upload(submission, nonce, if_repeat);
+    if (!no_room) co_await note_refusal(upload_pages(std::move(pages), nonce), if_repeat);
     const bool has_chunks = !commit.input().chunks().empty() || commit.has_rows();
     may_have_parts = has_chunks || is_large;
     co_await choose_origin(user, commit);
@@ -126,7 +131,7 @@ Task<Hash> Session::submit(Submission submission, std::string user) {
     commit.set_unix_ms(date_() / 1ms);
     is_committing_ = true;
     const absl::Cleanup done = [this] { is_committing_ = false; };
-    co_await send_commit(std::move(request), job);
+    co_await commit_or_find(std::move(request), user, std::move(no_room));
     if (has_chunks && receipt_.is_repeat) co_await succeeds(discard_upload(nonce));
     co_return job;
   } catch (const StoreError& error) {
@@ -162,7 +167,7 @@ Task<> Session::discard_upload(std::string nonce) {
 
 Task<> Session::try_briefly(Request request) { co_await caller_.call(std::move(request), Duration{}); }
 
-Task<> Session::append(ChunkWriter& writer, const Reader& read) {
+Task<> Session::append(ChunkWriter& writer, const Reader& read, Refusal* refusal) {
   std::string buffer(kChunkBytes / 4, '\0');
   while (const size_t size = read(buffer)) {
     const uint64_t chunks_before = writer.size_bytes() / kChunkBytes;
@@ -170,23 +175,26 @@ Task<> Session::append(ChunkWriter& writer, const Reader& read) {
     check_input_size(writer.size_bytes());
     // Reading blocks the thread, so after a new chunk let it be sent, and let the clock catch up.
     if (writer.size_bytes() / kChunkBytes > chunks_before) co_await executor_.sleep(1ns);
-    co_await writer.await_room();
+    co_await note_refusal(writer.await_room(), refusal);
   }
   co_await executor_.sleep(1ns);
 }
 
-Task<Manifest> Session::upload(const Submission& submission, std::string nonce) {
-  check_input_size(submission.file_bytes + (submission.read_input ? submission.input_bytes : 0));
+Task<Manifest> Session::upload(const Submission& submission, std::string nonce, Refusal* refusal) {
+  const uint64_t known_bytes = submission.file_bytes + (submission.read_input ? submission.input_bytes : 0);
+  check_input_size(known_bytes);
   ChunkWriter writer(executor_, caller_, ChunkWriter::Stream::kInput, std::move(nonce), kTransferPatience);
+  writer.foretell(known_bytes);
   std::vector<AttachedFile> files;
   for (const auto& [name, read] : submission.files) {
     const uint64_t begin = writer.size_bytes();
-    co_await append(writer, read);
+    co_await append(writer, read, refusal);
     files.emplace_back().set_name(name);
     files.back().set_size_bytes(writer.size_bytes() - begin);
   }
-  if (submission.read_input) co_await append(writer, submission.read_input);
-  Manifest manifest = co_await writer.finish();
+  if (submission.read_input) co_await append(writer, submission.read_input, refusal);
+  co_await note_refusal(finish(writer), refusal);
+  Manifest manifest = writer.so_far();
   manifest.mutable_files()->Assign(files.begin(), files.end());
   co_return manifest;
 }

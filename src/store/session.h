@@ -70,13 +70,19 @@ class Session : public net::Process {
   // Long enough for a replica to start again, or for the transport to give up on a silent one.
   static constexpr Duration kPatience = 3s;
 
+  // The store has no room for a submission, which a repeat does not need.
+  using Refusal = std::optional<StoreError>;
+  // Puts such an error there, unless that is null, and throws any other.
+  static Task<> note_refusal(Task<> task, Refusal* refusal);
+
   // Makes the choice again and again, until the catalogue has all that it asks for.
   Task<> choose(std::string user, std::function<void(packages::Catalogue&)> choice);
   Task<Prepare> lock(Program program, Versions pins);
   // Gives a push of one file the other modules of its package.
   Task<> complete(Push& push);
-  Task<> append(ChunkWriter& writer, const Reader& read);
-  Task<Manifest> upload(const Submission& submission, std::string nonce);
+  Task<> append(ChunkWriter& writer, const Reader& read, Refusal* refusal);
+  // With `refusal`, it reads on to the end even if the store has no room.
+  Task<Manifest> upload(const Submission& submission, std::string nonce, Refusal* refusal = nullptr);
   // Gives the sink the first of those rows, and as many after it as the reply has.
   Task<Reply> some_rows(Hash sweep, std::span<const uint32_t> numbers, const Client::RowSink& sink);
   Task<> upload_pages(std::vector<std::string> pages, std::string nonce);
@@ -88,7 +94,9 @@ class Session : public net::Process {
   Task<bool> prepare_repeat(const Submission& submission, std::string user, Commit& commit);
   Task<bool> has_been_submitted(std::string user, const Commit& commit);
   Task<std::pair<Hash, JobRecord>> find_work(Hash job, Commit resuming);
+  Task<> copy_input(Hash job, const Manifest& input, std::string nonce);
   Task<> choose_origin(std::string user, Commit& commit);
+  Task<> commit_or_find(Request request, std::string user, Refusal refusal);
   Task<> send_commit(Request request, Hash job);
   Task<> fetch_chunk(Hash job, ChunkWriter::Stream stream, const Manifest& manifest, int index,
                      Future<Reply> reply);

@@ -48,6 +48,7 @@ Task<bool> Session::prepare_repeat(const Submission& submission, std::string use
   receipt_.is_outdated = refusal || !is_data_newest || content_of(user, commit) != newest;
   if (!receipt_.is_outdated) co_return uses_input;
   *request.mutable_prepare()->mutable_program() = program;
+  request.mutable_prepare()->set_may_be_repeat(true);
   co_return (co_await ask(request)).uses_input();
 }
 
@@ -62,6 +63,31 @@ Task<bool> Session::has_been_submitted(std::string user, const Commit& commit) {
     if (error.what() != deleted_job_message(id)) throw;
   }
   co_return true;
+}
+
+Task<> Session::note_refusal(Task<> task, Refusal* refusal) {
+  try {
+    co_await task;
+  } catch (const StoreError& error) {
+    const bool is_for_room = error.kind() == StoreError::Kind::kRefused ||
+                             (error.kind() == StoreError::Kind::kUnavailable && error.says(kFullMessage));
+    if (refusal == nullptr || !is_for_room) throw;
+    *refusal = error;
+  }
+}
+
+// A refusal says that the job never runs, so it stands only if no earlier try has made the job, or can.
+Task<> Session::commit_or_find(Request request, std::string user, Refusal refusal) {
+  const Hash id = job_id(user, request.commit());
+  if (request.commit().first_use_of_key()) co_return co_await send_commit(std::move(request), id);
+  if (!refusal) co_await note_refusal(send_commit(request, id), &refusal);
+  if (!refusal) co_return;
+  Request finish;
+  finish.mutable_finish_commit()->set_job(bytes_of(id));
+  co_await ask(finish);
+  if (!co_await has_been_submitted(user, request.commit()))
+    throw StoreError(refusal->kind(), refusal->what());
+  co_await send_commit(std::move(request), id);
 }
 
 Task<> Session::choose_origin(std::string user, Commit& commit) {

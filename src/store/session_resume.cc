@@ -25,6 +25,22 @@ Task<std::pair<Hash, JobRecord>> Session::find_work(Hash job, Commit resuming) {
   co_return std::pair(Hash::from_bytes(heir->id()), (co_await ask(lookup)).job());
 }
 
+Task<> Session::copy_input(Hash job, const Manifest& input, std::string nonce) {
+  for (int index = 0; index < input.chunks_size(); ++index) {
+    const Future<Reply> fetched(executor_);
+    co_await fetch_chunk(job, ChunkWriter::Stream::kInput, input, index, fetched);
+    const Reply chunk = co_await fetched;
+    if (failed(chunk)) throw error_of(chunk);
+    if (Hash::of(chunk.data(0)).view() != input.chunks(index))
+      unavailable("a part of the job's data arrived damaged");
+    Request put;
+    put.mutable_put_input()->set_folder(nonce);
+    put.mutable_put_input()->set_data(chunk.data(0));
+    put.mutable_put_input()->set_upload_bytes(input.size_bytes());
+    co_await ask(std::move(put));
+  }
+}
+
 Task<Hash> Session::resume(Hash job, JobLimits limits, std::string key) {
   require_single(job);
   const std::string nonce = fresh_name();
@@ -60,19 +76,9 @@ Task<Hash> Session::resume(Hash job, JobLimits limits, std::string key) {
 
   std::exception_ptr refusal;
   try {
-    for (int index = 0; index < old.input().chunks_size(); ++index) {
-      const Future<Reply> fetched(executor_);
-      co_await fetch_chunk(source, ChunkWriter::Stream::kInput, old.input(), index, fetched);
-      const Reply chunk = co_await fetched;
-      if (failed(chunk)) throw error_of(chunk);
-      if (Hash::of(chunk.data(0)).view() != old.input().chunks(index))
-        unavailable("a part of the job's data arrived damaged");
-      Request put;
-      put.mutable_put_input()->set_folder(nonce);
-      put.mutable_put_input()->set_data(chunk.data(0));
-      co_await ask(std::move(put));
-    }
-    co_await send_commit(std::move(request), heir);
+    Refusal no_room;
+    co_await note_refusal(copy_input(source, old.input(), nonce), key.empty() ? nullptr : &no_room);
+    co_await commit_or_find(std::move(request), old.user(), std::move(no_room));
   } catch (const StoreError& error) {
     if (error.kind() == StoreError::Kind::kUnknown) throw;
     refusal = std::current_exception();

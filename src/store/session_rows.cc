@@ -9,9 +9,12 @@
 namespace lazuli::store {
 
 Task<> Session::upload_pages(std::vector<std::string> pages, std::string nonce) {
+  uint64_t bytes = 0;
+  for (const std::string& page : pages) bytes += page.size();
   const auto send = [&](int page, Future<Reply> reply) {
     Request request;
     request.mutable_put_input()->set_folder(nonce);
+    request.mutable_put_input()->set_upload_bytes(bytes);
     request.mutable_put_input()->set_data(std::move(pages.at(page)));
     return transfer({}, std::move(request), std::move(reply));
   };
