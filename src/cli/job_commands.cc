@@ -192,11 +192,14 @@ using Action = void (*)(store::Client&, const Hash&, const Query&);
 void act_on_each(const std::vector<std::string>& jobs, const Query& query, Action action) {
   store::Client client(query.cluster.load());
   int code = 0;
-  for (auto name = jobs.rbegin(); name != jobs.rend() && code < kUnavailable; ++name) {
+  for (auto name = jobs.rbegin(); name != jobs.rend(); ++name) {
     try {
       with_job(client, *name, [&](const Hash& job) { action(client, job, query); });
     } catch (const Error& error) {
       code = std::max(code, report(error));
+      const auto* refusal = dynamic_cast<const store::StoreError*>(&error);
+      if (refusal != nullptr && refusal->says(store::kMustStayMessage)) continue;
+      if (exit_code_of(error) >= kUnavailable) break;
     }
   }
   if (code != 0) throw ExitError(code, "");

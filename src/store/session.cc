@@ -371,23 +371,36 @@ Task<size_t> Session::prune(Duration age) {
   request.mutable_read_clocks()->set_unix_ms(date_() / 1ms);
   const Reply clocks = co_await ask(std::move(request));
   const uint64_t now_ms = std::min<uint64_t>(clocks.standing().unix_ms(), date_() / 1ms);
-  size_t removed = 0;
   const JobList listed = co_await list({.is_brief = true});
+  std::vector<Hash> old;
   for (const JobStatus& job : listed.jobs) {
     const uint64_t since_ms = job.aged_from_unix_ms() != 0 ? job.aged_from_unix_ms() : clocks.epoch_unix_ms();
     const bool is_old =
         age == Duration{} || (since_ms <= now_ms && now_ms - since_ms >= static_cast<uint64_t>(age / 1ms));
-    if (!is_finished(job.state()) || !is_old) continue;
-    const Hash id = Hash::from_bytes(job.id());
-    try {
-      co_await remove(id);
-      ++removed;
-    } catch (const StoreError& error) {
-      // Somebody else was first.
-      if (error.what() != deleted_job_message(id)) throw;
-    }
+    if (is_finished(job.state()) && is_old) old.push_back(Hash::from_bytes(job.id()));
   }
+  size_t removed = 0;
+  std::vector<Hash> staying;
+  std::string reason;
+  const auto remove_each = [&](std::vector<Hash> jobs) -> Task<> {
+    for (const Hash& id : jobs) {
+      try {
+        co_await remove(id);
+        ++removed;
+      } catch (const StoreError& error) {
+        // Somebody else was first.
+        if (error.what() == deleted_job_message(id)) continue;
+        if (!error.says(kMustStayMessage)) throw;
+        staying.push_back(id);
+        reason = error.what();
+      }
+    }
+  };
+  co_await remove_each(std::move(old));
   co_await sweep_uploads(age);
+  // Their readers may have room for their copies now.
+  co_await remove_each(std::exchange(staying, {}));
+  if (!staying.empty()) unavailable("{} jobs were deleted, and {} not: {}", removed, staying.size(), reason);
   if (!listed.complete) unavailable("{} jobs were deleted, but {}", removed, kIncompleteListMessage);
   co_return removed;
 }

@@ -31,8 +31,12 @@ void Dispatcher::follow_hold(Job& job) {
 }
 
 Task<bool> Dispatcher::feeds_another(Hash id) {
-  if (!co_await merger_.catch_up() || !is_loaded_) throw_uncertain();
-  co_return co_await feeder_.is_needed(id);
+  try {
+    if (!co_await merger_.catch_up() || !is_loaded_) throw_uncertain();
+    co_return co_await feeder_.is_needed(id);
+  } catch (const StoreError& error) {
+    unavailable("job {} {}: {}", id.hex(), kMustStayMessage, error.what());
+  }
 }
 
 void Dispatcher::set_aside(Job& job) {

@@ -176,10 +176,8 @@ Task<bool> Feeder::is_needed(Hash source) {
   for (const Time end = executor_.now() + kLinger; job_needing(source) != nullptr && executor_.now() < end;)
     co_await executor_.sleep(kLingerStep);
   const Job* job = job_needing(source);
-  if (job != nullptr && !job->obstacle.empty()) {
-    unavailable("job {} has yet to copy the result of job {}, and cannot now: {}", job->id.hex(),
-                source.hex(), job->obstacle);
-  }
+  if (job != nullptr && !job->obstacle.empty())
+    unavailable("job {} cannot make its copy now: {}", job->id.hex(), job->obstacle);
   co_return job != nullptr;
 }
 

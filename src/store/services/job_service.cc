@@ -416,12 +416,14 @@ Task<std::optional<JobRecord>> JobService::remove(const net::Identity& identity,
     seen.view.require_certain(seen.job.value().witnesses());
     reject("job {} has not finished: cancel it first", id.hex());
   }
-  if (!request.is_announced() || !co_await is_announced_at_majority(quorum_, id)) {
+  const bool is_announced = request.is_announced() && co_await is_announced_at_majority(quorum_, id);
+  // Only the look after the announcement is sure. The one before it keeps a refusal from leaving that behind.
+  if (co_await is_source(quorum_, id, seen.job.value()) && co_await dispatcher_.feeds_another(id))
+    co_return std::nullopt;
+  if (!is_announced) {
     co_await quorum_.write(announcement(id));
     co_return std::nullopt;
   }
-  if (co_await is_source(quorum_, id, seen.job.value()) && co_await dispatcher_.feeds_another(id))
-    co_return std::nullopt;
   // The key stays, so that it is never taken for the start of another job's id.
   JobRecord remains;
   remains.set_user(seen.job.value().user());
