@@ -150,7 +150,8 @@ void Dispatcher::plan() {
 void Dispatcher::start(const Hash& id, const JobRecord& record) {
   const JobPointer job = track(id, record);
   plan();
-  if (job && !job->root && is_needy(*job) && !seems_revoked(*job) && !std::exchange(job->tending, true))
+  if (job && !job->root && is_needy(*job) && !seems_revoked(*job) && wait_for_turn(*job) == Duration{} &&
+      !std::exchange(job->tending, true))
     rpc_.executor().spawn(tend(job, &Dispatcher::assign));
 }
 
@@ -161,6 +162,10 @@ void Dispatcher::adopt(Job& job, const Lease& lease) {
   if (!is_new) {
     job.root.value().lease = lease;
   } else {
+    if (!job.root) {
+      turns_.on_first_root(job.record->coordinator(), lease.attempt() % kReplicas,
+                           now() - job.needy_since.value_or(now()), now());
+    }
     const net::Peer node = net::Peer::from_bytes(lease.node());
     job.root = Root{lease, node, net::Watch(rpc_.transport(), node), now(), now()};
     job.needy_since.reset();

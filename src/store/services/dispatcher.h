@@ -35,6 +35,7 @@
 #include "store/services/restart_rules.h"
 #include "store/services/roster.h"
 #include "store/services/row_pool.h"
+#include "store/services/turns.h"
 #include "store/services/user_records.h"
 
 namespace lazuli::store {
@@ -231,6 +232,7 @@ class Dispatcher {
   bool has_unstored_ends_ = false;
   Future<bool> resting_;
   KillWarnings kill_warnings_;
+  Turns turns_;
   Duration usual_answer_{};  // How long the chosen nodes have lately taken.
   uint64_t assignments_ = 0;
 };

@@ -8,7 +8,6 @@ namespace {
 
 constexpr Duration kPatrolInterval = 50ms;
 constexpr Duration kIdlePatrolInterval = 10s;
-constexpr Duration kTurn = 1s;
 constexpr Duration kCompileTimeout = 30min;
 constexpr Duration kRestWithoutNode = 250ms;
 constexpr Duration kLongestWaitForNodes = 30s;
@@ -166,12 +165,13 @@ bool Dispatcher::is_needy(const Job& job) const {
 }
 
 Duration Dispatcher::wait_for_turn(const Job& job) const {
+  // Displaced jobs all need a root at the same moment, and three replicas would give them the same nodes.
+  const Turns::Order order = job.root ? Turns::from(job.root->is_displaced ? 0 : job.root->lease.attempt())
+                                      : turns_.for_first_root(job.record->coordinator(), now());
   Duration wait{};
-  uint64_t first = job.root ? job.root->lease.attempt() : job.record->coordinator();
-  // These all need a root at the same moment, and three replicas would give them the same nodes.
-  if (job.root && job.root->is_displaced) first = 0;
-  for (uint64_t turn = first; turn % kReplicas != peers_.self(); ++turn) {
-    if (peers_.up(turn % kReplicas)) wait += kTurn;
+  for (const size_t replica : order) {
+    if (replica == peers_.self()) break;
+    if (peers_.up(replica)) wait += Turns::kTurn;
   }
   return wait;
 }
@@ -250,7 +250,7 @@ Task<> Dispatcher::assign(Job& job) {
   }
   if (job.ended || attempt() != replaced || !is_needy(job)) co_return;
   if (!code && co_await may_compile_elsewhere(job.id)) {
-    job.needy_since = now() + static_cast<int>(kReplicas) * kTurn;
+    job.needy_since = now() + static_cast<int>(kReplicas) * Turns::kTurn;
     co_return;
   }
   if (!code) co_return co_await give_up(job, "the job no longer compiles:\n" + compile_error);
