@@ -56,6 +56,9 @@ class DataWorld : public World {
     request.mutable_revoke_user()->set_name(name);
     ask(*this, request);
   }
+  void set_quota(const User& asker, const std::string& user, std::optional<uint64_t> bytes) {
+    run(asker, asker.session->ask(quota_of(user, bytes)));
+  }
   void accept_loss() {
     Request request;
     request.mutable_accept_loss();

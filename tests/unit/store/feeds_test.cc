@@ -221,6 +221,28 @@ TEST(Feeds, ACopyCountsAgainstTheQuota) {
   world.remove(source);
 }
 
+TEST(Feeds, PruningGoesPastASourceThatMustStayAndLeavesItAsItWas) {
+  FeedWorld world;
+  const Hash source = world.saved(kLarge);
+  const Hash other = world.saved({});
+  // The copy fills the disks.
+  tap_requests(world, [&](const net::Address&, const net::Message&, const Request& request) {
+    for (size_t replica = 0; replica < kReplicas && writes(request, 'C'); ++replica)
+      world.store.disk(replica).room = SimDisk::Room::kNearlyFull;
+    return true;
+  });
+  const Hash job = world.submit_after({source});
+  world.network.run_for(10s);
+  EXPECT_THAT(exit_of([&] { world.run(world.admin(), world.admin().session->prune({})); }),
+              testing::StartsWith("69: 1 jobs were deleted, and 1 not: job " + source.hex() + " must stay"));
+  EXPECT_THAT(exit_of([&] { world.status(other); }), HasSubstr("has been deleted"));
+  world.network.set_tap(nullptr);
+  for (size_t replica = 0; replica < kReplicas; ++replica)
+    world.store.disk(replica).room = SimDisk::Room::kPlenty;
+  for (const Hash& stage : {job, world.submit_after({source})})
+    EXPECT_EQ(world.finish(stage), output_after(kLarge.output()));
+}
+
 // Each client builds a chain, and deletes each link as soon as the next is acknowledged and it has ended.
 class PipelineChaos {
  public:

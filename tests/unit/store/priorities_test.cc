@@ -28,11 +28,7 @@ class Priorities : public testing::Test {
     return request;
   }
   void set_quota(const std::string& user, std::optional<uint64_t> bytes) {
-    Request request;
-    request.mutable_set_allowance()->mutable_allowance()->set_user(user);
-    request.mutable_set_allowance()->set_ends_quota(!bytes);
-    if (bytes) request.mutable_set_allowance()->mutable_allowance()->set_quota_bytes(*bytes);
-    ask(world, request);
+    ask(world, quota_of(user, bytes));
   }
   size_t running_after(Duration time) {
     world.network.run_for(time);
@@ -142,6 +138,18 @@ TEST_F(Priorities, OfASweepAndItsRowTheLaterHoldOrReleaseCounts) {
   EXPECT_EQ(world.status(id).rows().saved(), 4980);
   release(id);
   EXPECT_EQ(world.wait(id).state(), SAVED);
+}
+
+TEST_F(Priorities, ASweepIsHeldOnceAllItsUnfinishedRowsAre) {
+  const Hash id = submit({.rows = 3, .run_ms = ToySweep::kEndless, .other_run_ms = {{2, 1}}});
+  world.wait(row_id(id, 2));
+  hold(row_id(id, 1));
+  EXPECT_EQ(world.status(id).state(), RUNNING);
+  hold(row_id(id, 3));
+  EXPECT_EQ(world.status(id).state(), HELD);
+  EXPECT_EQ(world.run(world.admin(), world.admin().session->list({.states = {HELD}})).jobs.size(), 1);
+  release(row_id(id, 1));
+  EXPECT_EQ(world.status(id).state(), RUNNING);
 }
 
 TEST_F(Priorities, AWeightReachesEveryNodeAndRunsOut) {

@@ -61,6 +61,19 @@ inline Request hold_of(const Hash& job, bool is_held) {
   return request;
 }
 
+inline Request quota_of(const std::string& user, std::optional<uint64_t> bytes) {
+  Request request;
+  request.mutable_set_allowance()->mutable_allowance()->set_user(user);
+  request.mutable_set_allowance()->set_ends_quota(!bytes);
+  if (bytes) request.mutable_set_allowance()->mutable_allowance()->set_quota_bytes(*bytes);
+  return request;
+}
+
+// Whether the request is a merge that no client's request waits for.
+inline bool is_usual_merge(const Request& request) {
+  return request.has_merge() && !request.merge().has_gaps();
+}
+
 inline Request sweep_of(Duration least_age) {
   Request request;
   request.mutable_sweep_uploads()->set_least_age_ms(least_age / 1ms);
