@@ -139,6 +139,7 @@ class Simplifier {
   Expr* suspend(Expr* expr);
   Expr* suspend_fold(const Frame* frame, Expr* list);
   size_t count_lists(const Expr* expr);
+  bool mark_for_copying(Expr* atom, size_t most_size);
   bool is_small_function(Expr* atom, size_t most_size);
   size_t known_cells(const Expr* list);
   bool gives_empty_list(const Expr* expr);

@@ -107,6 +107,15 @@ INSTANTIATE_TEST_SUITE_P(
         "f n = go (+ 1) n where go g k = if k <= 0 then 0 else g (go g (k - 1))",
         "f n = sum (evens n) + sum (evens (n + 9)) where evens k = [x | x <- [1 .. k], even x]"));
 
+TEST(Optimise, AFoldCopiesNoFunctionThatIsMarkedNoInline) {
+  const Subject subject(R"({-# NOINLINE step #-}
+step :: Int -> Int -> Int
+step x r = x * 7777 + r * r + (x - r) * (x + 3) * (r - 5) + x * x * x - r * (x + 9) * (r + 11)
+f :: Int -> Int
+f n = foldr step 0 [n, n + 1, n + 2] + foldr step 1 (if n > 3 then [1 .. n] else [n .. 9]))");
+  EXPECT_THAT(subject.text(), Not(HasSubstr("7777")));
+}
+
 TEST(Optimise, DropWhileSharesTheRestOfAStoredList) {
   const Subject subject("f :: [Int] -> [Int]\nf xs = dropWhile (< 9) xs", "f [n .. 99]");
   EXPECT_EQ(subject.allocations(), 0U) << subject.text();
