@@ -35,8 +35,13 @@ open path mode = nextNumber >>= \number -> case fileNumber (packPath path) of
         letter = case mode of
           AppendMode -> 'a'
           _ -> 'w'
-     in command letter name 0 >> writingAs False (putStr path) >> output (emitAscii mark) >> pure (File name path)
+     in command letter name 0 >> output (emitBytes (packPath (foldr escape [] path))) >> output (emitAscii mark) >> pure (File name path)
   _ -> stop (error (path ++ " is attached to the job, and cannot be written"))
+  where
+    -- The surrogate stands for the mark's byte, which would end the command.
+    escape '\xdcff' rest = '\0' : '\1' : rest
+    escape '\0' rest = '\0' : '\0' : rest
+    escape c rest = c : rest
 
 close :: File -> IO ()
 close (File name _) = command 'c' name mark

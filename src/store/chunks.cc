@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <numeric>
 
 #include "store/limits.h"
 #include "store/store_error.h"
@@ -63,18 +64,20 @@ std::optional<Files> only_file(Files files, const std::string& path) {
 
 Manifest pages_of(const Files& files) {
   const Manifest& all = files.pages();
-  std::vector<bool> is_wanted(all.chunks_size() + 1);
+  // For each page and the tail: the furthest end of the spans that begin there or before.
+  std::vector<uint64_t> ends(all.chunks_size() + 1);
   for (const Files::File& file : files.list()) {
     for (const Files::Span& span : file.spans()) {
-      for (uint64_t page = span.first(); page < std::min<uint64_t>(span.end(), is_wanted.size()); ++page)
-        is_wanted[page] = true;
+      if (span.first() < ends.size()) ends[span.first()] = std::max(ends[span.first()], span.end());
     }
   }
+  std::partial_sum(ends.begin(), ends.end(), ends.begin(), std::ranges::max);
+  const auto is_wanted = [&](uint64_t page) { return page < ends[page]; };
   Manifest wanted;
-  if (is_wanted.back()) wanted.set_tail(all.tail());
+  if (is_wanted(all.chunks_size())) wanted.set_tail(all.tail());
   wanted.set_size_bytes(wanted.tail().size());
   for (int page = 0; page < all.chunks_size(); ++page) {
-    if (!is_wanted[page]) continue;
+    if (!is_wanted(page)) continue;
     wanted.add_chunks(all.chunks(page));
     wanted.set_size_bytes(wanted.size_bytes() + plain_bytes_of(all, page));
   }

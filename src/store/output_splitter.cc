@@ -1,5 +1,7 @@
 #include "store/output_splitter.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 #include <climits>
 #include <cstring>
@@ -27,10 +29,25 @@ PieceHeader header_at(std::string_view page, size_t offset) {
   return header;
 }
 
+size_t further_spans_of(const Files::File& file) { return std::max(file.spans_size(), 1) - 1; }
+
 bool leads_up(const fs::path& path) { return std::ranges::count(path, "..") > 0; }
 
 [[noreturn]] void refuse_path(std::string_view path, std::string_view reason) {
-  throw Error("cannot write the file \"{}\": {}", path, reason);
+  // A zero would end the message.
+  throw Error("cannot write the file \"{}\": {}",
+              absl::StrReplaceAll(std::string(path), {{{"\0", 1}, "\\0"}}), reason);
+}
+
+[[noreturn]] void refuse_long_path() {
+  throw Error("cannot write a file whose path has over {} bytes", kMaxPathBytes);
+}
+
+std::string path_in(std::string_view escaped) {
+  std::string path =
+      absl::StrReplaceAll(std::string(escaped), {{{"\0\0", 2}, {"\0", 1}}, {{"\0\1", 2}, {&kMark, 1}}});
+  if (path.size() > kMaxPathBytes) refuse_long_path();
+  return path;
 }
 
 }  // namespace
@@ -62,6 +79,7 @@ void OutputSplitter::resume(const Files& files, uint64_t full_pages, std::string
   for (const Files::File& saved : files.list()) {
     Files::File& file = files_[saved.path()] = saved;
     last_number_ = std::max(last_number_, file.number());
+    further_spans_ += further_spans_of(file);
     if (!file.handle().empty()) handles_[file.handle()] = &file;
   }
   if (!files.selected().empty()) selected_ = handles_.at(files.selected());
@@ -94,8 +112,7 @@ void OutputSplitter::append(std::string_view bytes) {
       if (is_marked) command_.emplace();
       continue;
     }
-    if (command_->append(part).size() > 1 + kHandleBytes + kMaxPathBytes)
-      throw Error("cannot write a file whose path has over {} bytes", kMaxPathBytes);
+    if (command_->append(part).size() > 1 + kHandleBytes + 2 * kMaxPathBytes) refuse_long_path();
     if (is_marked) obey(*std::exchange(command_, std::nullopt));
   }
 }
@@ -107,7 +124,7 @@ void OutputSplitter::obey(std::string_view command) {
   }
   const std::string_view handle = command.substr(1, kHandleBytes);
   if (command[0] == 'w' || command[0] == 'a')
-    return open(std::string(handle), command.substr(1 + handle.size()), command[0] == 'a');
+    return open(std::string(handle), path_in(command.substr(1 + handle.size())), command[0] == 'a');
   const auto found = handles_.find(handle);
   selected_ = nullptr;
   if (command[0] == 'c') {
@@ -132,7 +149,8 @@ void OutputSplitter::open(const std::string& handle, std::string_view given_path
   if (!file.handle().empty() || handles_.contains(handle)) refuse_path(path, "it is already open");
   if (!appends || file.number() == 0) {
     if (last_number_ == UINT32_MAX) refuse_path(path, "the job has replaced files too often");
-    file.Clear();
+    further_spans_ -= further_spans_of(file);
+    file = {};  // Clear() would keep the spans' memory.
     file.set_path(path);
     file.set_number(++last_number_);
   }
@@ -147,6 +165,17 @@ void OutputSplitter::check_is_no_folder(const std::string& path) const {
   for (fs::path above = fs::path(path).parent_path(); !above.empty(); above = above.parent_path()) {
     if (files_.contains(above)) refuse_path(path, fmt::format("\"{}\" is a file", above.native()));
   }
+}
+
+void OutputSplitter::cover_page(Files::File& file) {
+  auto& spans = *file.mutable_spans();
+  if (spans.empty()) {
+    spans.Add()->set_first(full_pages_);
+  } else if (spans.rbegin()->end() < full_pages_ && further_spans_ < kMostFurtherSpans) {
+    spans.Add()->set_first(full_pages_);
+    ++further_spans_;
+  }
+  spans.rbegin()->set_end(full_pages_ + 1);
 }
 
 // A page's bytes do not depend on how the stream was cut, so two roots store the same pages.
@@ -165,9 +194,7 @@ void OutputSplitter::write(std::string_view data) {
     if (!goes_on) {
       last_piece_ = page_.size();
       page_.resize(last_piece_ + sizeof(PieceHeader));
-      auto& spans = *selected_->mutable_spans();
-      if (spans.empty() || spans.rbegin()->end() < full_pages_) spans.Add()->set_first(full_pages_);
-      spans.rbegin()->set_end(full_pages_ + 1);
+      cover_page(*selected_);
     }
     const size_t taken = std::min(data.size(), kChunkBytes - page_.size());
     page_.append(data.substr(0, taken));

@@ -4,7 +4,7 @@
 // Note [Files in the output]
 // A program has one stream of output, which depends only on the program. Snapshots, the race and restarts
 // count its bytes, and so neither lose nor repeat a part of a file. The byte 0xff, which UTF-8 never has,
-// begins and ends a command. HANDLE is five characters.
+// begins and ends a command. HANDLE is five characters. In PATH, the bytes 0 0 stand for 0, and 0 1 for 0xff.
 //
 //     (empty)        a byte 0xff of data
 //     w HANDLE PATH  opens the file, and empties it
@@ -14,6 +14,7 @@
 //
 // All files share one list of *pages*, each of kChunkBytes but the last. A page holds whole pieces, and then
 // zeros. A piece is a file's number and a length, each in 32 little-endian bits, and then that many bytes.
+// A file's *spans* cover every page that has a piece of it, and may cover others, which cost only a fetch.
 #pragma once
 
 #include <functional>
@@ -36,6 +37,9 @@ class OutputSplitter {
  public:
   using Sink = std::function<void(std::string_view)>;
 
+  // All files together have at most so many spans beyond each one's first, however they are written.
+  static constexpr size_t kMostFurtherSpans = size_t{1} << 16;
+
   // `on_page` gets each page that is full.
   OutputSplitter(Sink on_output, Sink on_page)
       : on_output_(std::move(on_output)), on_page_(std::move(on_page)) {}
@@ -54,6 +58,7 @@ class OutputSplitter {
 
  private:
   void write(std::string_view data);
+  void cover_page(Files::File& file);
   void obey(std::string_view command);
   void open(const std::string& handle, std::string_view given_path, bool appends);
   void check_is_no_folder(const std::string& path) const;
@@ -65,6 +70,7 @@ class OutputSplitter {
   Files::File* selected_ = nullptr;
   std::optional<std::string> command_;  // While one is being read.
   uint32_t last_number_ = 0;
+  size_t further_spans_ = 0;
   uint64_t other_bytes_ = 0;
   uint64_t full_pages_ = 0;
   std::string page_;

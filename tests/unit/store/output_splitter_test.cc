@@ -79,6 +79,30 @@ TEST(OutputSplitter, PagesDoNotDependOnTheCuts) {
   }
 }
 
+TEST(OutputSplitter, TheListOfFilesDoesNotGrowWithTheWrites) {
+  // A turn through these files fills three pages, so each file skips two.
+  constexpr size_t kFiles = 30'000;
+  constexpr size_t kTurns = 8;
+  const auto line = [](size_t file, size_t turn) { return fmt::format("{:50}{:50}", file, turn); };
+  std::string stream;
+  for (size_t turn = 0; turn < kTurns; ++turn) {
+    for (size_t file = 0; file < kFiles; ++file) {
+      stream += command(fmt::format("a00001{:05}", file)) + command("s00001") + line(file, turn) +
+                command("c00001");
+    }
+  }
+  const Split whole(stream);
+  size_t spans = 0;
+  for (const Files::File& file : whole.files.list()) spans += file.spans_size();
+  EXPECT_EQ(spans, kFiles + OutputSplitter::kMostFurtherSpans);
+  for (const size_t file : {size_t{0}, kFiles / 2, kFiles - 1}) {
+    std::string expected;
+    for (size_t turn = 0; turn < kTurns; ++turn) expected += line(file, turn);
+    EXPECT_EQ(whole.contents(whole.files.list(static_cast<int>(file))), expected);
+  }
+  EXPECT_TRUE(Split(stream, stream.size() / 2).files.SerializeAsString() == whole.files.SerializeAsString());
+}
+
 TEST(OutputSplitter, RefusesPathsThatAreNotOfAFileInTheFolder) {
   using namespace std::string_literals;
   for (const std::string& path : {""s, "."s, "/x"s, "../x"s, "a/../x"s, "a/"s, "a/."s, "a\0b"s,
