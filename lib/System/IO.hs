@@ -85,8 +85,21 @@ hSetEncoding handle Utf8 = hSetBinaryMode handle False
 hSetEncoding handle Char8 = hSetBinaryMode handle True
 
 hSetBinaryMode :: Handle -> Bool -> IO ()
-hSetBinaryMode (Stdin _) = setBinary Reading
-hSetBinaryMode Stdout = setBinary Writing
-hSetBinaryMode Stderr = \_ -> pure ()
-hSetBinaryMode (Written _ mode) = writeIORef mode
-hSetBinaryMode (Attached _ _ mode) = writeIORef mode
+hSetBinaryMode handle@(Stdin _) isOn = do
+  place <- swapInput Taken
+  _ <- swapInput place
+  isBinary Reading >>= checkChange handle place isOn
+  setBinary Reading isOn
+hSetBinaryMode Stdout isOn = setBinary Writing isOn
+hSetBinaryMode Stderr _ = pure ()
+hSetBinaryMode (Written _ mode) isOn = writeIORef mode isOn
+hSetBinaryMode handle@(Attached _ place mode) isOn = do
+  input <- readIORef place
+  readIORef mode >>= checkChange handle input isOn
+  writeIORef mode isOn
+
+-- | Under GHC the change would apply to whatever part of the contents had not been evaluated yet.
+checkChange :: Handle -> Input -> Bool -> Bool -> IO ()
+checkChange handle Taken new old
+  | new /= old = fail ("the encoding of " ++ show handle ++ " cannot change after hGetContents or hClose: set it first")
+checkChange _ _ _ _ = pure ()

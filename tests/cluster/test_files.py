@@ -1,6 +1,7 @@
 """The files that `main` writes, as parts of its result."""
 
 import json
+import os
 import subprocess
 from pathlib import Path
 
@@ -127,3 +128,26 @@ main = withFile "f" WriteMode $ \\h -> do
     cluster.ok("delete", first)
     assert len(cluster.ok("result", "--wait", second, "--output-dir", tmp_path / "out")) == 2000000
     assert files_in(tmp_path / "out") == {"f": "".join(f"{n}\n" for n in [*range(1, 500001), 0]).encode()}
+
+
+@pytest.mark.parametrize("verb", ["eval", "run"])
+def test_a_path_may_have_any_bytes(cluster, program, verb, tmp_path):
+    names = [os.fsdecode(name) for name in (b"caf\xe9", b"\xff\xffs\xff/\x01\xff", "λ".encode())]
+    source = program("import System.Environment\nmain = getArgs >>= mapM_ (\\name -> writeFile name (show name))\n")
+    cluster.ok(verb, "--output-dir", tmp_path / "out", source, "--", *names)
+    assert files_in(tmp_path / "out").keys() == set(names)
+    assert (tmp_path / "out" / names[0]).read_text() == '"caf\\56553"'
+    nul = program('main = writeFile "a\\0\\1" ""\n')
+    assert "not the name of a file" in cluster.fails(1, verb, "--output-dir", tmp_path / "out", nul)
+
+
+@pytest.mark.parametrize("handle", ["pure stdin", 'openFile "text" ReadMode'])
+def test_an_encoding_cannot_change_under_contents_that_are_taken(lazuli, program, handle, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    text = program("café", "text").read_bytes()
+
+    def words(encoding):
+        return ["eval", "--file", "text", program(f"import System.IO\nmain = do\n  h <- {handle}\n"
+                f"  text <- hGetContents h\n  hSetEncoding h {encoding}\n  print (length text)\n")]
+    assert lazuli.ok(*words("utf8"), input=text) == "4\n"
+    assert "cannot change after hGetContents" in lazuli.fails(1, *words("char8"), input=text)
