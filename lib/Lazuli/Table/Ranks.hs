@@ -28,10 +28,13 @@ placeOf block i = let rest = map fromIntegral (restOfKey block i) in foldr pseq 
 
 isUpTo :: Ord o => Mark o -> o -> Block -> Int -> Bool
 {-# INLINE isUpTo #-}
-isUpTo (Mark limit place) rank block i = case compare rank limit of
-  LT -> True
-  EQ -> placeOf block i <= place
-  GT -> False
+isUpTo (Mark limit place@(Place hash _)) rank block i
+  -- The mark's own rank is not compared with itself, which would evaluate all of it.
+  | fromIntegral (hashAt block i) == hash && placeOf block i == place = True
+  | otherwise = case compare rank limit of
+      LT -> True
+      EQ -> placeOf block i <= place
+      GT -> False
 
 -- | Evaluates the rank of every entry, and marks one in each so many.
 sampleOf :: (Block -> Int -> o) -> Int -> [Span] -> [Mark o]
@@ -52,8 +55,9 @@ leastOf :: Ord o => Ranking o k v -> Int -> Table k v -> Table k v
 leastOf (Ranking sample split) wanted whole
   | wanted <= 0 = Table 0 Empty NoLease
   | wanted >= size whole = marksOf (size whole + 1) whole `pseq` whole
-  | otherwise = case nth (wanted - 1) whole of (mark, covering) -> split True mark covering
+  | otherwise = case nth (wanted - 1) whole of (mark, covering) -> checked (split True mark covering)
   where
+    checked least = if size least == wanted then least else error "smallest: the ranks have no total order, as when one is NaN"
     size (Table _ trie _) = count trie
     marksOf gap table = overSpans noTicket (workDepth table) table [] (\_ -> sample gap)
     -- The entry with an index in the order of ranks, and a table with all up to it.
