@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import signal
 import sqlite3
 import time
@@ -10,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from harness import Lazuli, wait_for
-from replica_set import ReplicaSet, sql
+from replica_set import copy_database, ReplicaSet, sql
 
 ALL = (0, 1, 2)
 SAVED, FAILED, QUEUED = "986a05f8bf48868c", "ce9018d91acb4564", "54fde29f969f7b9f"
@@ -30,6 +31,8 @@ def old_store(tmp_path, commit):
         replicas.data(number).mkdir()
         with closing(sqlite3.connect(replicas.file(number))) as database:
             database.executescript(dump)
+        if sql(replicas.file(number), "PRAGMA user_version") > [(1,)]:
+            (replicas.data(number) / "ballast").touch()
         if "epoch" in facts:
             (replicas.data(number) / "store.db.epoch").write_bytes(bytes.fromhex(facts["epoch"]))
     return replicas, ada, facts
@@ -119,5 +122,54 @@ def test_a_key_that_an_earlier_release_forgot_is_not_taken_for_the_start_of_an_i
         eve = Lazuli(LAZULI_CLUSTER=tmp_path / "eve.toml")
         job = eve.submit("--time-limit=60", tmp_path / "Echo.hs")
         assert eve.status(job[:4])["id"] == job
+    finally:
+        replicas.stop(*replicas.processes, how=signal.SIGKILL)
+
+
+def put_copy_back(replicas, number, how):
+    """Its folder then holds nothing but a copy of its database, as the manual of 0.5.0 has it."""
+    copy = replicas.folder / "copy.db"
+    if how == "vacuum":
+        sql(replicas.file(number), "VACUUM INTO ?", str(copy))
+    else:
+        copy_database(replicas.file(number), copy)
+    shutil.rmtree(replicas.data(number))
+    replicas.data(number).mkdir()
+    copy.rename(replicas.file(number))
+
+
+@pytest.mark.parametrize("how, copies", [("vacuum", ALL), ("backup", ALL), ("vacuum", (1, 2)), ("vacuum", (0,))])
+def test_old_copies_are_a_restore_unless_two_folders_are_the_replicas_own(tmp_path, program, how, copies):
+    replicas, ada, _ = old_store(tmp_path, "919a7fb4")
+    try:
+        for number in copies:
+            put_copy_back(replicas, number, how)
+            # It no longer looks like a copy once a replica has opened it.
+            replicas.replica(number)
+            wait_for(lambda: sql(replicas.file(number), "PRAGMA user_version") == [(7,)], "the upgrade")
+            replicas.stop(number, how=signal.SIGKILL)
+        replicas.up(*ALL)
+        version = int(replicas.ok("put", "fresh", "-", input=b"x").partition("=")[2])
+        if len(copies) == 1:
+            assert version == 1
+        else:
+            assert version > 10**12
+            assert "accept-loss" in ada.fails(69, "jobs")
+            replicas.ok("cluster", "accept-loss")
+        wait_for(lambda: ada.call("result", SAVED).stdout == b"0123456789" * 1700, "Ada's result")
+    finally:
+        replicas.stop(*replicas.processes, how=signal.SIGKILL)
+
+
+@pytest.mark.parametrize("commit", ["919a7fb4", "13e8dba7"])
+def test_a_damaged_note_in_one_old_database_is_mended(tmp_path, commit):
+    replicas, ada, _ = old_store(tmp_path, commit)
+    held = replicas.records(0)
+    (note,), = sql(replicas.file(0), "SELECT value FROM note")
+    sql(replicas.file(0), "UPDATE note SET value = ?", note[:-1] + bytes([note[-1] ^ 255]))
+    try:
+        replicas.up(*ALL)
+        assert replicas.settle() == held
+        assert ada.ok("result", SAVED) == "0123456789" * 1700
     finally:
         replicas.stop(*replicas.processes, how=signal.SIGKILL)

@@ -51,6 +51,8 @@ class Table {
   virtual std::string note() = 0;
   // The companion file's bytes, or none: see Note [Epochs]. A backup of the table leaves it behind.
   virtual std::string companion() = 0;
+  // Whether it was copied here, and has had no companion since.
+  virtual bool is_copy() { return false; }
   // False once its file has been removed or replaced.
   virtual bool is_in_place() { return true; }
   // Whether so much erased room has yet to be given back that more would make that slower.

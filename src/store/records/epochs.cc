@@ -57,6 +57,16 @@ std::optional<size_t> latest(const Round& round) {
   return best;
 }
 
+// Takes all three. Two folders that are no copies hold all that was acknowledged, whatever the third is.
+bool rests_on_copies(const Round& round) {
+  size_t copies = 0;
+  size_t originals = 0;
+  for (const std::optional<Meeting>& folder : round) {
+    if (folder.value().state() == Meeting::BARE) ++(folder->is_copy() ? copies : originals);
+  }
+  return copies > 0 && originals < kMajority;
+}
+
 // These two take all three.
 uint64_t middle_clock(const Round& round) {
   std::array<uint64_t, kReplicas> clocks{};
@@ -157,6 +167,7 @@ Meeting Epochs::introduction() const {
   *own.mutable_pedigree() = note.pedigree();
   if (ledger_.synced_pedigree().has_epoch()) *own.mutable_synced() = ledger_.synced_pedigree();
   own.set_backup(note.backup());
+  own.set_is_copy(ledger_.is_copy());
   own.set_digest(bytes_of(ledger_.contents().digest()));
   own.set_loss_alarm(note.loss_alarm());
   own.set_life(ledger_.life());
@@ -234,8 +245,10 @@ void Epochs::found(const Round& round) {
 
   epoch.set_id(random_() | 1);
   pedigree.set_term(next_term(round));
-  if (source)
-    epoch.set_origin(epoch_of(*source) == 0 && source->backup() == 0 ? Epoch::UPGRADE : Epoch::RESTORE);
+  if (source) {
+    const bool is_old_format = epoch_of(*source) == 0 && source->backup() == 0;
+    epoch.set_origin(is_old_format && !rests_on_copies(round) ? Epoch::UPGRADE : Epoch::RESTORE);
+  }
   if (epoch.origin() == Epoch::RESTORE) {
     epoch.set_version_floor(next_floor(source->pedigree().epoch().version_floor(), middle_clock(round)));
     epoch.set_loss_alarm(next_alarm(epoch.loss_alarm()));

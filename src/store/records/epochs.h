@@ -21,7 +21,8 @@
 // Replica 0 founds an epoch only from folders of one epoch and one backup. The epoch lists their digests, so
 // a founder is known after any crash. A folder joins only a peer that has synced the epoch, and acts only on
 // answers to a round of questions in which no life changed. So a founder that loses its disk leaves no
-// message behind that could found a rival.
+// message behind that could found a rival. The epoch is an upgrade if its folders are an earlier release's
+// own. If it rests on copies it is a restore, whichever release made those.
 //
 // Note [Terms]
 // Three whole folders that are put back look like a power cut, so they keep their epoch. To keep out the

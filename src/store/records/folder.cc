@@ -1,5 +1,6 @@
 #include "store/records/folder.h"
 
+#include <endian.h>
 #include <fcntl.h>
 #include <mntent.h>
 #include <sys/file.h>
@@ -38,6 +39,23 @@ bool is_on_network(std::string_view type) {
        "panfs", "pvfs2",     "rclone",  "s3fs",      "smb3", "smbfs",         "sshfs", "wekafs"});
   if (constexpr std::string_view kFuse = "fuse."; type.starts_with(kFuse)) type.remove_prefix(kFuse.size());
   return std::ranges::count(kTypes, type) > 0;
+}
+
+bool is_copy(const fs::path& database) {
+  // The start of SQLite's header.
+  struct Header {
+    std::array<char, 18> before;
+    std::array<char, 2> mode;
+    std::array<char, 40> between;
+    uint32_t big_endian_format;
+  } header{};
+  constexpr std::array<char, 2> kRollbackMode = {1, 1};
+  const Descriptor opened(open(database.c_str(), O_RDONLY | O_CLOEXEC));
+  if (pread(opened.get(), &header, sizeof header, 0) < 0) return false;
+  if (header.mode == kRollbackMode) return true;
+  // A replica of format 1 may have kept nothing beside its database.
+  return be32toh(header.big_endian_format) > 1 && !is_there(database.parent_path() / kBallastName) &&
+         !is_there(database.string() + "-wal") && !is_there(companion_of(database));
 }
 
 }  // namespace
@@ -97,14 +115,11 @@ void abandon_database(const fs::path& folder) {
 }
 
 void disown_copied_database(const fs::path& folder) {
-  constexpr off_t kModeOffset = 18;
-  constexpr std::array<char, 2> kRollbackMode = {1, 1};
-  const fs::path companion = companion_of(folder / kFileName);
-  const Descriptor database(open((folder / kFileName).c_str(), O_RDONLY | O_CLOEXEC));
-  std::array<char, 2> mode{};
-  if (pread(database.get(), mode.data(), mode.size(), kModeOffset) < 0 || mode != kRollbackMode) return;
-  if (unlink(companion.c_str()) != 0 && errno != ENOENT)
-    throw DiskUnusable("cannot remove {}: {}", companion.string(), system_reason());
+  const fs::path database = folder / kFileName;
+  if (!is_copy(database)) return;
+  const Descriptor mark(open(copy_mark_of(database).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (!mark.valid() || (unlink(companion_of(database).c_str()) != 0 && errno != ENOENT))
+    throw DiskUnusable("cannot mark {} as a copy: {}", database.string(), system_reason());
 }
 
 }  // namespace lazuli::store

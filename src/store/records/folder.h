@@ -12,6 +12,7 @@ namespace lazuli::store {
 
 inline constexpr std::string_view kFileName = "store.db";
 inline constexpr std::array<std::string_view, 3> kSuffixes = {"-shm", "-wal", ""};
+inline constexpr std::string_view kBallastName = "ballast";
 inline constexpr std::string_view kSalvagingName = "salvaging";
 
 // Keeps every other process out while the result lives. Two replicas in one folder would count one copy
@@ -23,8 +24,12 @@ Descriptor claim_folder(const std::filesystem::path& folder,
 inline std::filesystem::path companion_of(const std::filesystem::path& database) {
   return database.string() + ".epoch";
 }
-// Removes the companion of a database that has been copied over its own, as the lack of a write-ahead log
-// shows. The database must be closed.
+// An empty file, which is there from when a database is seen to be a copy until it has a companion.
+inline std::filesystem::path copy_mark_of(const std::filesystem::path& database) {
+  return database.string() + ".copy";
+}
+// Gives that mark to a copied database, and removes its companion. A copy shows by a header that asks for no
+// write-ahead log, or by being alone in its folder. Opening it ends both, so it must not have been opened.
 void disown_copied_database(const std::filesystem::path& folder);
 
 bool is_there(const std::filesystem::path& file);

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/descriptor.h"
+#include "store/records/folder.h"
 #include "store/records/sqlite_files.h"
 
 namespace lazuli::store {
@@ -22,7 +23,7 @@ uint64_t size_of(const std::filesystem::path& file) {
 }  // namespace
 
 HeldRoom::HeldRoom(const std::filesystem::path& database)
-    : ballast_(database.parent_path() / "ballast"), database_(database), log_(database.string() + "-wal") {
+    : ballast_(database.parent_path() / kBallastName), database_(database), log_(database.string() + "-wal") {
   measure();
 }
 

@@ -144,6 +144,7 @@ class Ledger {
   // fourth makes it live, and goes to the disk with the next write.
   [[nodiscard]] bool is_live() const { return is_live_; }
   [[nodiscard]] bool is_bare() const { return !is_live_ && !note_.is_fresh(); }
+  [[nodiscard]] bool is_copy() const { return is_bare() && was_copy_; }
   [[nodiscard]] const Pedigree& synced_pedigree() const { return synced_pedigree_; }
   void set_pedigree(Pedigree pedigree);
 
@@ -196,6 +197,7 @@ class Ledger {
   State state_ = State::kClosed;
   bool is_named_ = false;  // Its records are known to be this cluster's, and each write sees to the note.
   bool is_live_ = false;
+  bool was_copy_ = false;  // When it was opened.
   DiskNote note_;
   Pedigree synced_pedigree_;
   std::optional<Future<Disk::Result>> merge_noted_;

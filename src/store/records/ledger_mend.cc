@@ -189,6 +189,7 @@ void Ledger::adopt(Survey found) {
   const Opened opened = has_set_aside_ ? Opened::kAfterDamage : if_sound;
   DiskNote opening_note = note_on_opening(note, opened, note_, random_);
   is_live_ = trace_pedigree(disk_.synced(), opened, salvaged_notes, cluster_, opening_note);
+  was_copy_ = disk_.synced().is_copy();
   note_ = std::move(opening_note);
   synced_pedigree_ = is_live_ ? note_.pedigree() : Pedigree();
   catalog_ = std::move(found.catalog);

@@ -174,6 +174,8 @@ void SqliteTable::check_version() {
   if (version == 0 && number("SELECT count(*) FROM sqlite_schema") == 0) return create_schema();
   std::optional<DiskNote> noted;
   if (number("SELECT count(*) FROM sqlite_schema WHERE name = 'note'") != 0) noted = read_note(note());
+  // A damaged note is mended later, as in this format.
+  if (!noted && version != 0 && version < kStoreFormatVersion) return;
   const uint32_t format = noted ? noted->format() : 1;
   const bool looks_damaged =
       version < format || version > kMaxVersion || std::popcount(version ^ format) == 1;
@@ -335,8 +337,11 @@ std::string SqliteTable::companion() {
   return is_there(file) ? read_file(file, kPageBytes) : std::string();
 }
 
+bool SqliteTable::is_copy() { return is_there(copy_mark_of(file_)); }
+
 void SqliteTable::set_companion(std::string_view bytes) {
   save_file(companion_of(file_), bytes, S_IRUSR | S_IWUSR);
+  unlink(copy_mark_of(file_).c_str());
 }
 
 void SqliteTable::put(const Record& record) {

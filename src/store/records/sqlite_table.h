@@ -28,6 +28,7 @@ class SqliteTable : public Table {
   uint64_t last_position() override;
   std::string note() override;
   std::string companion() override;
+  bool is_copy() override;
   bool is_in_place() override;
   bool lags_in_shrinking() override;
   void put(const Record& record) override;
