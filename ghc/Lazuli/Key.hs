@@ -1,4 +1,5 @@
 {-# LANGUAGE BangPatterns #-}
+{-# LANGUAGE CPP #-}
 {-# LANGUAGE DefaultSignatures #-}
 {-# LANGUAGE FlexibleContexts #-}
 {-# LANGUAGE FlexibleInstances #-}
@@ -33,19 +34,29 @@ import GHC.Float
 import GHC.Generics
 import GHC.Real (Ratio (..))
 import Numeric.Natural (Natural)
+#ifdef MIN_VERSION_unordered_containers
+import Data.Hashable (Hashable (..))
+import qualified Data.HashMap.Lazy as HashMap
+import qualified Data.HashSet as HashSet
+import Data.List (sortOn)
+#endif
 
 -- | A key's hash, and all but the first word of its flat form. Tables are in this order.
 data Flat = Flat !Word64 ![Word64]
   deriving (Eq, Ord)
 
 flat :: Key a => a -> Flat
-flat x = case maybe (finish (put x (Pen [] 0 0))) pure (word x) of
+flat x = case wordsOf x of
   [] -> Flat (mix 0) []
-  first : rest -> Flat (mix (first `xor` foldl' (\hash w -> mix (hash + w + 1)) 0 rest)) rest
+  first : rest -> Flat (mix (first `xor` foldl' (\sofar w -> mix (sofar + w + 1)) 0 rest)) rest
   where
-    finish (Pen full used partial) = reverse ([partial | used > 0] ++ full)
     mix w = fold (fold (fold w * 0x2545f4914f6cdd1d) * 0x1e3779b97f4a7c15)
     fold w = w `xor` shiftR w 32
+
+wordsOf :: Key a => a -> [Word64]
+wordsOf x = maybe (finish (put x (Pen [] 0 0))) pure (word x)
+  where
+    finish (Pen full used partial) = reverse ([partial | used > 0] ++ full)
 
 -- | The full words, last first; and the bits after them.
 data Pen = Pen [Word64] !Int !Word64
@@ -195,6 +206,69 @@ instance Key a => Key (Max a)
 instance Key All
 instance Key Any
 
+-- GHC has no Generic for these. Each is flattened as its first seven parts, and then the rest.
+instance (Key a, Key b, Key c, Key d, Key e, Key f, Key g, Key h) => Key (a, b, c, d, e, f, g, h) where
+  put (a, b, c, d, e, f, g, h) = put ((a, b, c, d, e, f, g), h)
+  word _ = Nothing
+  rebuilt (a, b, c, d, e, f, g, h) =
+    case rebuilt ((a, b, c, d, e, f, g), h) of
+      ((a1, b1, c1, d1, e1, f1, g1), h1) -> (a1, b1, c1, d1, e1, f1, g1, h1)
+
+instance (Key a, Key b, Key c, Key d, Key e, Key f, Key g, Key h, Key i) => Key (a, b, c, d, e, f, g, h, i) where
+  put (a, b, c, d, e, f, g, h, i) = put ((a, b, c, d, e, f, g), (h, i))
+  word _ = Nothing
+  rebuilt (a, b, c, d, e, f, g, h, i) =
+    case rebuilt ((a, b, c, d, e, f, g), (h, i)) of
+      ((a1, b1, c1, d1, e1, f1, g1), (h1, i1)) -> (a1, b1, c1, d1, e1, f1, g1, h1, i1)
+
+instance (Key a, Key b, Key c, Key d, Key e, Key f, Key g, Key h, Key i, Key j)
+  => Key (a, b, c, d, e, f, g, h, i, j) where
+  put (a, b, c, d, e, f, g, h, i, j) = put ((a, b, c, d, e, f, g), (h, i, j))
+  word _ = Nothing
+  rebuilt (a, b, c, d, e, f, g, h, i, j) =
+    case rebuilt ((a, b, c, d, e, f, g), (h, i, j)) of
+      ((a1, b1, c1, d1, e1, f1, g1), (h1, i1, j1)) -> (a1, b1, c1, d1, e1, f1, g1, h1, i1, j1)
+
+instance (Key a, Key b, Key c, Key d, Key e, Key f, Key g, Key h, Key i, Key j, Key k)
+  => Key (a, b, c, d, e, f, g, h, i, j, k) where
+  put (a, b, c, d, e, f, g, h, i, j, k) = put ((a, b, c, d, e, f, g), (h, i, j, k))
+  word _ = Nothing
+  rebuilt (a, b, c, d, e, f, g, h, i, j, k) =
+    case rebuilt ((a, b, c, d, e, f, g), (h, i, j, k)) of
+      ((a1, b1, c1, d1, e1, f1, g1), (h1, i1, j1, k1)) -> (a1, b1, c1, d1, e1, f1, g1, h1, i1, j1, k1)
+
+instance (Key a, Key b, Key c, Key d, Key e, Key f, Key g, Key h, Key i, Key j, Key k, Key l)
+  => Key (a, b, c, d, e, f, g, h, i, j, k, l) where
+  put (a, b, c, d, e, f, g, h, i, j, k, l) = put ((a, b, c, d, e, f, g), (h, i, j, k, l))
+  word _ = Nothing
+  rebuilt (a, b, c, d, e, f, g, h, i, j, k, l) =
+    case rebuilt ((a, b, c, d, e, f, g), (h, i, j, k, l)) of
+      ((a1, b1, c1, d1, e1, f1, g1), (h1, i1, j1, k1, l1)) -> (a1, b1, c1, d1, e1, f1, g1, h1, i1, j1, k1, l1)
+
+instance (Key a, Key b, Key c, Key d, Key e, Key f, Key g, Key h, Key i, Key j, Key k, Key l, Key m)
+  => Key (a, b, c, d, e, f, g, h, i, j, k, l, m) where
+  put (a, b, c, d, e, f, g, h, i, j, k, l, m) = put ((a, b, c, d, e, f, g), (h, i, j, k, l, m))
+  word _ = Nothing
+  rebuilt (a, b, c, d, e, f, g, h, i, j, k, l, m) =
+    case rebuilt ((a, b, c, d, e, f, g), (h, i, j, k, l, m)) of
+      ((a1, b1, c1, d1, e1, f1, g1), (h1, i1, j1, k1, l1, m1)) -> (a1, b1, c1, d1, e1, f1, g1, h1, i1, j1, k1, l1, m1)
+
+instance (Key a, Key b, Key c, Key d, Key e, Key f, Key g, Key h, Key i, Key j, Key k, Key l, Key m, Key n)
+  => Key (a, b, c, d, e, f, g, h, i, j, k, l, m, n) where
+  put (a, b, c, d, e, f, g, h, i, j, k, l, m, n) = put ((a, b, c, d, e, f, g), (h, i, j, k, l, m, n))
+  word _ = Nothing
+  rebuilt (a, b, c, d, e, f, g, h, i, j, k, l, m, n) =
+    case rebuilt ((a, b, c, d, e, f, g), (h, i, j, k, l, m, n)) of
+      ((a1, b1, c1, d1, e1, f1, g1), (h1, i1, j1, k1, l1, m1, n1)) -> (a1, b1, c1, d1, e1, f1, g1, h1, i1, j1, k1, l1, m1, n1)
+
+instance (Key a, Key b, Key c, Key d, Key e, Key f, Key g, Key h, Key i, Key j, Key k, Key l, Key m, Key n, Key o)
+  => Key (a, b, c, d, e, f, g, h, i, j, k, l, m, n, o) where
+  put (a, b, c, d, e, f, g, h, i, j, k, l, m, n, o) = put ((a, b, c, d, e, f, g), (h, i, j, k, l, m, n, o))
+  word _ = Nothing
+  rebuilt (a, b, c, d, e, f, g, h, i, j, k, l, m, n, o) =
+    case rebuilt ((a, b, c, d, e, f, g), (h, i, j, k, l, m, n, o)) of
+      ((a1, b1, c1, d1, e1, f1, g1), (h1, i1, j1, k1, l1, m1, n1, o1)) -> (a1, b1, c1, d1, e1, f1, g1, h1, i1, j1, k1, l1, m1, n1, o1)
+
 instance Key a => Key (Ratio a) where
   put (n :% d) = put (n, d)
   word _ = Nothing
@@ -219,6 +293,21 @@ instance Key v => Key (IntMap.IntMap v) where
   put = put . IntMap.toAscList
   word _ = Nothing
   rebuilt = IntMap.fromList . rebuilt . IntMap.toAscList
+
+#ifdef MIN_VERSION_unordered_containers
+hashOrder :: (Hashable a, Key a) => a -> (Int, [Word64])
+hashOrder x = (hash x, wordsOf x)
+
+instance (Eq a, Hashable a, Key a) => Key (HashSet.HashSet a) where
+  put = put . sortOn hashOrder . HashSet.toList
+  word _ = Nothing
+  rebuilt = HashSet.fromList . rebuilt . sortOn hashOrder . HashSet.toList
+
+instance (Eq k, Hashable k, Key k, Key v) => Key (HashMap.HashMap k v) where
+  put = put . sortOn (hashOrder . fst) . HashMap.toList
+  word _ = Nothing
+  rebuilt = HashMap.fromList . rebuilt . sortOn (hashOrder . fst) . HashMap.toList
+#endif
 
 instance Key a => Key (Seq.Seq a) where
   put = put . toList

@@ -14,7 +14,8 @@
 -- - `Int8` to `Word64`, `Float`, `Double`: their own width.
 -- - `Char`: a 0 and 7 bits, or a 1 and 21.
 -- - `Integer`, `Natural`: a 0 and an `Int`; or a 1, the signed count of words as an `Int`, and the magnitude's words.
--- - Sets, maps, `Seq`: the list of their elements or pairs, in order.
+-- - Sets, maps, `Seq`: the list of their elements or pairs, in order. That of a `HashSet` or `HashMap` is by hash,
+--   and then by the words of the key's flat form, unsigned.
 -- - `ByteString`; arrays: the length as an `Int`, or the bounds; then the elements.
 -- - A whole key or value that is an `Int`, `Word`, `Int64`, `Word64` or `Double`, or wraps only one: that word.
 module Lazuli.Key (Key (..), Form (..), form, putWhole, getWhole, flat, rebuilt, sameFlat) where
@@ -23,8 +24,12 @@ import Data.Bits (shiftL, (.|.))
 import Data.Complex (Complex (..))
 import Data.Foldable (toList)
 import Data.Functor.Identity (Identity (..))
+import Data.Hashable (Hashable (..))
+import qualified Data.HashMap.Lazy as HashMap
+import qualified Data.HashSet as HashSet
 import qualified Data.IntMap as IntMap
 import qualified Data.IntSet as IntSet
+import Data.List (sortOn)
 import Data.List.NonEmpty (NonEmpty (..))
 import qualified Data.Map as Map
 import Data.Monoid (All (..), Any (..), Product (..), Sum (..))
@@ -229,6 +234,20 @@ instance (Key a, Key b, Key c, Key d) => Key (a, b, c, d)
 instance (Key a, Key b, Key c, Key d, Key e) => Key (a, b, c, d, e)
 instance (Key a, Key b, Key c, Key d, Key e, Key f) => Key (a, b, c, d, e, f)
 instance (Key a, Key b, Key c, Key d, Key e, Key f, Key g) => Key (a, b, c, d, e, f, g)
+instance (Key a, Key b, Key c, Key d, Key e, Key f, Key g, Key h) => Key (a, b, c, d, e, f, g, h)
+instance (Key a, Key b, Key c, Key d, Key e, Key f, Key g, Key h, Key i) => Key (a, b, c, d, e, f, g, h, i)
+instance (Key a, Key b, Key c, Key d, Key e, Key f, Key g, Key h, Key i, Key j)
+  => Key (a, b, c, d, e, f, g, h, i, j)
+instance (Key a, Key b, Key c, Key d, Key e, Key f, Key g, Key h, Key i, Key j, Key k)
+  => Key (a, b, c, d, e, f, g, h, i, j, k)
+instance (Key a, Key b, Key c, Key d, Key e, Key f, Key g, Key h, Key i, Key j, Key k, Key l)
+  => Key (a, b, c, d, e, f, g, h, i, j, k, l)
+instance (Key a, Key b, Key c, Key d, Key e, Key f, Key g, Key h, Key i, Key j, Key k, Key l, Key m)
+  => Key (a, b, c, d, e, f, g, h, i, j, k, l, m)
+instance (Key a, Key b, Key c, Key d, Key e, Key f, Key g, Key h, Key i, Key j, Key k, Key l, Key m, Key n)
+  => Key (a, b, c, d, e, f, g, h, i, j, k, l, m, n)
+instance (Key a, Key b, Key c, Key d, Key e, Key f, Key g, Key h, Key i, Key j, Key k, Key l, Key m, Key n, Key o)
+  => Key (a, b, c, d, e, f, g, h, i, j, k, l, m, n, o)
 instance Key a => Key (NonEmpty a)
 instance Key a => Key (Ratio a)
 instance Key a => Key (Complex a)
@@ -256,6 +275,18 @@ instance Key IntSet.IntSet where
 instance Key v => Key (IntMap.IntMap v) where
   put pairs draft = put (IntMap.toAscList pairs) draft
   get bytes at = through IntMap.fromList (get bytes at)
+
+-- | Keys with one hash lie in the order of their insertion, which must not show.
+hashOrder :: (Hashable a, Key a) => a -> (Int, [Word])
+hashOrder x = (hash x, let !bytes = flat x in [coerce (index64 bytes at) | at <- [1 .. wordsUpTo (position bytes) - 1]])
+
+instance (Eq a, Hashable a, Key a) => Key (HashSet.HashSet a) where
+  put set draft = put (sortOn hashOrder (HashSet.toList set)) draft
+  get bytes at = through HashSet.fromList (get bytes at)
+
+instance (Eq k, Hashable k, Key k, Key v) => Key (HashMap.HashMap k v) where
+  put pairs draft = put (sortOn (hashOrder . fst) (HashMap.toList pairs)) draft
+  get bytes at = through HashMap.fromList (get bytes at)
 
 instance Key a => Key (Seq.Seq a) where
   put xs draft = put (toList xs) draft
