@@ -33,14 +33,14 @@ isSpace c = if isAscii c then c == ' ' || between '\t' '\r' c else inCategories 
 isAlpha c = if isAscii c then isAsciiLower c || isAsciiUpper c else inCategories 0 4 c
 isAlphaNum c = if isAscii c then isAlpha c || isDigit c else inCategories 0 4 c || inCategories 8 10 c
 
-digitToInt :: Char -> Int
+digitToInt :: Located => Char -> Int
 digitToInt c
   | isDigit c = ord c - ord '0'
   | between 'a' 'f' c = ord c - ord 'a' + 10
   | between 'A' 'F' c = ord c - ord 'A' + 10
   | otherwise = error ("Char.digitToInt: not a digit: " ++ [c])
 
-intToDigit :: Int -> Char
+intToDigit :: Located => Int -> Char
 intToDigit n
   | ltUnsigned n 10 = unsafeChr (ord '0' + n)
   | ltUnsigned n 16 = unsafeChr (ord 'a' + n - 10)

@@ -1,9 +1,13 @@
 """A bad index or a division by zero says where it is."""
 
 import subprocess
+import sys
 
 import pytest
-from programs import LAZULI
+from programs import LAZULI, REPOSITORY
+
+sys.path.append(str(REPOSITORY / "tests/cluster"))
+from known_bugs import known_bug  # noqa: E402
 
 PREAMBLE = """import Control.Exception
 import Data.Array
@@ -39,6 +43,29 @@ def test_a_failure_starts_with_its_file_and_line(tmp_path, expression, detail):
     (tmp_path / "Main.hs").write_text(f"{PREAMBLE}  print ({expression})\n")
     done = subprocess.run([LAZULI, "eval", tmp_path / "Main.hs"], input="", capture_output=True, text=True, timeout=120)
     assert (done.returncode, "Main.hs:12: " in done.stderr, detail in done.stderr) == (1, True, True), done.stderr
+
+
+@pytest.mark.parametrize("expression, detail", [
+    ("digitToInt (chr (n + 115))", "not a digit"),
+    ("intToDigit (n + 20)", "not a digit"),
+    ("N.fromList [6 .. n]", "empty list"),
+    *(pytest.param(*case, marks=known_bug("its failure has no place")) for case in [
+        ("toEnum n :: Bool", "bad argument"),
+        ("succ (n == 5)", "bad argument"),
+        ("chr (-n)", "bad argument"),
+        ("2 ^ (-n)", "Negative exponent"),
+        ("shiftL n (-n)", "negative shift"),
+        ("fromIntegral (-n) :: Natural", "underflow"),
+        ('printf "%d %d" n :: String', "ended prematurely")]),
+])
+def test_a_bad_argument_says_where_it_is(tmp_path, expression, detail):
+    (tmp_path / "Main.hs").write_text(
+        "import Data.Bits; import Data.Char; import qualified Data.List.NonEmpty as N; import Numeric.Natural\n"
+        f"import Text.Printf\nmain = getContents >>= \\text -> let n = length text + 5 in print ({expression})\n")
+    done = subprocess.run([LAZULI, "eval", tmp_path / "Main.hs"], input="", capture_output=True, text=True, timeout=120)
+    if detail not in done.stderr:
+        pytest.fail(f"it did not fail as it should: {done.stderr}")
+    assert "Main.hs:3: " in done.stderr
 
 
 @pytest.mark.parametrize("instance, use", [

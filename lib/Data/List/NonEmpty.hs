@@ -67,7 +67,7 @@ singleton, repeat :: a -> NonEmpty a
 singleton x = x :| []
 repeat x = x :| List.repeat x
 
-fromList :: [a] -> NonEmpty a
+fromList :: Located => [a] -> NonEmpty a
 fromList (x : xs) = x :| xs
 fromList [] = error "NonEmpty.fromList: empty list"
 
