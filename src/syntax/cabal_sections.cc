@@ -53,6 +53,7 @@ class Selector {
     for (const CabalItem* field : named(out_.package, "cabal-version")) {
       const std::string& text = field->text;
       const size_t begin = std::min(text.find_first_of("0123456789"), text.size());
+      if (text.starts_with('<')) continue;  // Only the lower bound counts.
       format_ = parse_version(text.substr(begin, text.find_first_not_of("0123456789.", begin) - begin));
     }
     for (; item != items.end(); ++item) add_top_level(*item);
@@ -62,6 +63,9 @@ class Selector {
     gather(*library_, false);
     out_.library = plans.empty() ? fields_ : plans[0].library;
     for (const Plan& plan : plans) require_same_library(plans[0], plan);
+    for (const CabalItem* field : named(out_.library, "default-extensions")) {
+      if (!field->text.empty()) require_format(*field, {1, 10});
+    }
     out_.has_turned_flags = out_.library != fields_;
     return std::move(out_);
   }

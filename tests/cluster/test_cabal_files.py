@@ -186,3 +186,12 @@ def test_the_version_of_a_pushed_package_is_not_guessed(cluster, program):
 ], ids=["imports", "flags", "brackets", "braces"])
 def test_a_file_that_would_take_for_ever_is_refused(cluster, program, text):
     assert "p.cabal:" in cluster.fails(1, "push", write(program, HEAD + text, {})[0])
+
+
+@pytest.mark.parametrize("text", [
+    "cabal-version: >=1.8\nname: p\nversion: 1\nlibrary\n  exposed-modules: @\n  default-extensions: Strict\n",
+    "name: p\nversion: 1\nbuild-depends: base\nexposed-modules: @\n\ndefault-extensions: Strict\n"])
+def test_extensions_that_cabal_ignores_in_an_old_format_are_refused(cluster, program, text):
+    files = {"@.hs": giving("top")}
+    assert "p.cabal:6:" in cluster.fails(1, "push", write(program, text, files)[0])
+    cluster.ok("push", write(program, text.replace("default-", ""), files)[0])
