@@ -1,13 +1,14 @@
 #include "cli/delivery.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <climits>
 #include <fstream>
+#include <set>
 
+#include "base/error.h"
 #include "cli/format.h"
 
 namespace lazuli::cli {
@@ -16,6 +17,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kAside = ".lazuli-get-";
+// More files are synced with their whole file system, which then takes less time.
+constexpr size_t kMostSyncedSingly = 64;
 
 // Names come from whoever submitted the job. One must stay inside the folder, and leave room for its path.
 bool is_safe(const fs::path& path) {
@@ -34,28 +37,29 @@ bool have_same_bytes(const fs::path& one, const fs::path& other) {
          std::equal(std::istreambuf_iterator(first), {}, std::istreambuf_iterator(second), {});
 }
 
-Descriptor enter(const fs::path& folder) {
+const fs::path& made(const fs::path& folder) {
   fs::create_directories(folder);
-  Descriptor lock(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) {
-    for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
-      std::error_code ignored;
-      if (entry.path().filename().native().starts_with(kAside)) fs::remove_all(entry, ignored);
-    }
-  }
-  flock(lock.get(), LOCK_SH);
-  return lock;
+  return folder;
+}
+
+// What cannot be synced answers EINVAL.
+bool sync(const fs::path& path, int (*how)(int)) {
+  const Descriptor opened(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  return opened.valid() && (how(opened.get()) == 0 || errno == EINVAL);
 }
 
 }  // namespace
 
-Delivery::Delivery(const Path& folder) : folder_(folder), lock_(enter(folder)), aside_(folder / kAside) {}
+Delivery::Delivery(const Path& folder) : folder_(folder), aside_(made(folder) / kAside) {}
+
+void Delivery::fail(const Path& path, std::string_view reason) const {
+  throw Error("cannot write {}: {}", printable((folder_ / path).string()), printable(reason));
+}
 
 fs::path Delivery::add(Path name, std::string_view bytes) {
   if (!is_safe(name)) name = name.filename();
   while (is_safe(name) && !is_free(name)) name = "_" + name.string();
   for (size_t number = 1; !is_safe(name) || !is_free(name); ++number) name = fmt::format("file{}", number);
-  names_.insert(name);
   fs::create_directories((aside_.path() / name).parent_path());
   append(name, bytes);
   return name;
@@ -65,59 +69,85 @@ void Delivery::add_exactly(const Path& name, std::string_view bytes) {
   if (add(name, bytes) != name) throw Error("cannot give a file the name {}", printable(name.string()));
 }
 
-void Delivery::append(const Path& name, std::string_view bytes) const {
-  std::ofstream file(aside_.path() / name, std::ios::binary | std::ios::app);
-  if (!(file << bytes << std::flush))
-    throw Error("cannot write {}: {}", printable((folder_ / name).string()), system_reason());
+void Delivery::append(const Path& name, std::string_view bytes) {
+  const Path file = aside_.path() / name;
+  const auto [entry, is_new] = sizes_.try_emplace(name);
+  if ((is_new && !std::ofstream(file)) || !append_to_file(file, bytes)) fail({}, system_reason());
+  entry->second += bytes.size();
+}
+
+void Delivery::sync_files(const std::vector<Move>& moves) const {
+  const bool is_few = moves.size() <= kMostSyncedSingly;
+  if (!is_few && !sync(aside_.path(), syncfs)) fail({}, system_reason());
+  for (const auto& [name, path] : moves) {
+    if (is_few && !sync(aside_.path() / name, fsync)) fail(path, system_reason());
+    if (std::error_code gone; fs::file_size(aside_.path() / name, gone) != sizes_.at(name))
+      fail(path, "another program has changed or removed its draft");
+  }
+}
+
+void Delivery::sync_folders(const std::vector<Move>& moves) const {
+  std::set<Path> folders{""};
+  for (const Move& move : moves) {
+    for (Path above = move.path.parent_path(); folders.insert(above).second;) above = above.parent_path();
+  }
+  const bool is_few = folders.size() <= kMostSyncedSingly;
+  if (!is_few) folders = {""};
+  for (const Path& folder : folders) {
+    if (!sync(folder_ / folder, is_few ? fsync : syncfs)) fail(folder, system_reason());
+  }
+  // The folder itself may be new. The one above it need not be readable.
+  sync(folder_ / "..", fsync);
 }
 
 void Delivery::finish(const Path& script) const {
-  for (const Path& name : names_) {
-    if (fs::exists(folder_ / name) && !have_same_bytes(folder_ / name, aside_.path() / name))
+  std::vector<Move> moves;
+  for (const auto& [name, size] : sizes_) {
+    if (!fs::exists(folder_ / name)) {
+      moves.push_back({name, name});
+    } else if (!have_same_bytes(folder_ / name, aside_.path() / name)) {
       throw Error("{} exists, with other contents: choose another folder",
                   printable((folder_ / name).string()));
+    }
   }
-  const auto move_in = [&](const Path& name) {
-    fs::create_directories((folder_ / name).parent_path());
-    if (!fs::exists(folder_ / name)) fs::rename(aside_.path() / name, folder_ / name);
-  };
-  for (const Path& name : names_) {
-    if (name != script) move_in(name);
+  std::ranges::stable_partition(moves, [&](const Move& move) { return move.name != script; });
+  sync_files(moves);
+  for (const auto& [name, path] : moves) {
+    fs::create_directories((folder_ / path).parent_path());
+    fs::rename(aside_.path() / name, folder_ / path);
   }
-  if (script.empty()) return;
-  move_in(script);
-  fs::permissions(folder_ / script, fs::perms::owner_exec, fs::perm_options::add);
+  if (!script.empty()) fs::permissions(folder_ / script, fs::perms::owner_exec, fs::perm_options::add);
+  sync_folders(moves);
 }
 
 void Delivery::replace(const std::vector<Move>& moves) const {
-  const auto refuse = [&](const Path& path, std::string_view reason) {
-    throw Error("cannot write {}: {}", printable((folder_ / path).string()), printable(reason));
-  };
   for (const auto& [name, path] : moves) {
-    if (fs::is_directory(fs::symlink_status(folder_ / path))) refuse(path, "it is a folder");
+    if (fs::is_directory(fs::symlink_status(folder_ / path))) fail(path, "it is a folder");
     for (Path above = path.parent_path(); !above.empty(); above = above.parent_path()) {
       if (const fs::file_status status = fs::symlink_status(folder_ / above);
           exists(status) && !is_directory(status))
-        refuse(path, fmt::format("{} is a file or a link", (folder_ / above).string()));
+        fail(path, fmt::format("{} is a file or a link", (folder_ / above).string()));
     }
   }
+  sync_files(moves);
   for (const auto& [name, path] : moves) {
-    Descriptor folder(dup(lock_.get()));
+    Descriptor folder(open(folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     for (const Path& part : path.parent_path()) {
       mkdirat(folder.get(), part.c_str(), ACCESSPERMS);
       folder =
           Descriptor(openat(folder.get(), part.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
-      if (!folder.valid()) refuse(path, system_reason());
+      if (!folder.valid()) fail(path, system_reason());
     }
     if (renameat(AT_FDCWD, (aside_.path() / name).c_str(), folder.get(), path.filename().c_str()) != 0)
-      refuse(path, system_reason());
+      fail(path, system_reason());
   }
+  sync_folders(moves);
 }
 
 // It is no file's or folder's yet, and does not lead through a file.
 bool Delivery::is_free(const Path& name) const {
   for (Path folder = name.parent_path(); !folder.empty(); folder = folder.parent_path()) {
-    if (names_.contains(folder)) return false;
+    if (has(folder)) return false;
   }
   return !fs::exists(aside_.path() / name);
 }

@@ -107,7 +107,9 @@ std::shared_ptr<InputFile> download(const ClusterOption& cluster, const DataName
   require(file.valid());
   std::ofstream out(path, std::ios::binary);
   std::filesystem::remove(path);
-  read_data(client, data, [&](std::string_view bytes) { require((out << bytes << std::flush).good()); });
+  read_data(client, data, [&](std::string_view bytes) { require((out << bytes).good()); });
+  out.close();
+  require(out.good());
   return std::make_shared<InputFile>(fmt::format("/proc/self/fd/{}", file.get()), /*stays_open=*/true);
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cli/format.h"
 #include "store/output_splitter.h"
 
 namespace lazuli::cli {
@@ -44,6 +45,8 @@ void OutputFolder::add_list(const store::Files& files, const fs::path& subfolder
   for (const store::Files::File& file : files.list()) {
     store::check_file_path(file.path());
     if (file.size_bytes() == 0) append(file.number(), {});
+    if (!delivery_ || delivery_->size_of(name_of(file.number())) != file.size_bytes())
+      throw Error("the file {} did not come whole", printable(file.path()));
     moves_.push_back({name_of(file.number()), subfolder / file.path()});
   }
   ++lists_;

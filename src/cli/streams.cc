@@ -9,9 +9,12 @@
 #include "base/descriptor.h"
 #include "base/error.h"
 #include "base/file.h"
+#include "base/late_errors.h"
 
 namespace lazuli::cli {
 namespace {
+
+bool is_output_begun = false;
 
 // After a call has failed: whether it would only have blocked, and now will not.
 bool becomes_ready(int descriptor, int16_t events) {
@@ -54,8 +57,16 @@ uint64_t input_bytes_left() {
 }
 
 void print(std::string_view text) {
+  is_output_begun = is_output_begun || !text.empty();
   if (!write_output(text)) throw Error("cannot write the output: {}", system_reason());
 }
+
+void finish_output() {
+  if (is_output_begun && !has_taken_writes(STDOUT_FILENO))
+    throw Error("cannot write the output: {}", system_reason());
+}
+
+bool has_printed() { return is_output_begun; }
 
 void save_output(const std::string& path, std::string_view text) {
   const mode_t mask = umask(S_IRWXG | S_IRWXO);

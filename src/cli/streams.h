@@ -21,6 +21,9 @@ ssize_t read_input(std::span<char> buffer);
 uint64_t input_bytes_left();
 // Throws Error.
 void print(std::string_view text);
+// Call this last. Throws Error if the output has not taken all that was printed.
+void finish_output();
+[[nodiscard]] bool has_printed();
 // As save_file, with the mode that the shell's > would give. Throws Error.
 void save_output(const std::string& path, std::string_view text);
 

@@ -4,6 +4,7 @@
 
 #include "base/descriptor.h"
 #include "base/error.h"
+#include "base/late_errors.h"
 #include "store/limits.h"
 
 namespace lazuli::store {
@@ -27,7 +28,7 @@ void Spool::append(std::string_view bytes) {
 }
 
 void Spool::replay(const std::function<void(std::string_view)>& sink) {
-  if (file_ && std::fseek(file_.get(), 0, SEEK_SET) != 0) fail();
+  if (file_ && (std::fseek(file_.get(), 0, SEEK_SET) != 0 || !has_taken_writes(fileno(file_.get())))) fail();
   sink(start_);
   if (!file_) return;
   std::string buffer(kChunkBytes, '\0');

@@ -1,8 +1,6 @@
 #include "store/records/backup_file.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <fstream>
@@ -90,38 +88,24 @@ void write_backup_note(Table& table, const Hash& cluster, const Epoch& epoch) {
   table.set_note(note_naming(cluster, note));
 }
 
-BackupDraft::BackupDraft(fs::path file) : file_(std::move(file)), folder_(file_.string() + ".draft") {
+BackupDraft::BackupDraft(fs::path file) : file_(std::move(file)) {
   attempt("write", file_, [&] {
     if (exists(file_) && !(is_regular_file(file_) && is_empty(file_)) && !seal_in(file_))
       throw Error("it exists, and is not a backup");
-    if (mkdir(folder_.c_str(), S_IRWXU) != 0 && errno != EEXIST) throw Error("{}", system_reason());
-    claim_ = Descriptor(open(folder_.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
-    if (!claim_.valid() || fchmod(claim_.get(), S_IRWXU) != 0)
-      throw Error("{}: {}", folder_.string(), system_reason());
-    // Some network file systems lock no folders.
-    if (flock(claim_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
-      throw Error("another backup is writing it");
-    remove_database(folder_ / kFileName);
-    table_.emplace(folder_ / kFileName);
+    if (is_symlink(file_)) file_ = weakly_canonical(file_);
+    if (folder_.emplace(file_.string() + ".draft-").has_rival()) throw Error("another backup is writing it");
+    table_.emplace(folder_->path() / kFileName);
   });
-}
-
-BackupDraft::~BackupDraft() {
-  table_.reset();
-  remove_database(folder_ / kFileName);
-  rmdir(folder_.c_str());
 }
 
 void BackupDraft::finish(const Hash& cluster, const Epoch& epoch) {
   attempt("write", file_, [&] {
-    const fs::path draft = folder_ / kFileName;
+    const fs::path draft = folder_->path() / kFileName;
     table().transact([&](Table& table) { write_backup_note(table, cluster, epoch); });
     table().checkpoint(/*cut=*/true);
     if (file_size(fs::path(draft.string() + "-wal")) != 0) throw Error("the disk may be full");
     table_.reset();
-    const std::string seal = seal_for(draft, file_size(draft));
-    if (!(std::ofstream(draft, std::ios::binary | std::ios::app) << seal << std::flush))
-      throw Error("{}", system_reason());
+    if (!append_to_file(draft, seal_for(draft, file_size(draft)))) throw Error("{}", system_reason());
     permissions(draft, kPrivate);
     sync_path(draft);
     fs::rename(draft, file_);

@@ -7,7 +7,7 @@
 #include <filesystem>
 #include <optional>
 
-#include "base/descriptor.h"
+#include "base/draft_folder.h"
 #include "base/hash.h"
 #include "store/records/sqlite_table.h"
 
@@ -16,23 +16,19 @@ namespace lazuli::store {
 // Makes the table a backup of that epoch, which differs from every other backup.
 void write_backup_note(Table& table, const Hash& cluster, const Epoch& epoch);
 
-// A backup that is being made, in the folder FILE.draft. FILE does not change until finish().
+// A backup that is being made, in a folder of its own beside FILE. FILE does not change until finish().
 class BackupDraft {
  public:
-  // Refuses to replace anything but a backup or an empty file.
+  // Refuses to replace anything but a backup or an empty file. A symbolic link is followed.
   explicit BackupDraft(std::filesystem::path file);
-  BackupDraft(const BackupDraft&) = delete;
-  BackupDraft& operator=(const BackupDraft&) = delete;
-  ~BackupDraft();
 
   SqliteTable& table() { return table_.value(); }
   // Once it returns, FILE survives a loss of power.
   void finish(const Hash& cluster, const Epoch& epoch);
 
  private:
-  const std::filesystem::path file_;
-  const std::filesystem::path folder_;
-  Descriptor claim_;
+  std::filesystem::path file_;
+  std::optional<DraftFolder> folder_;
   std::optional<SqliteTable> table_;
 };
 
