@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "base/file.h"
+#include "base/passing_error.h"
 #include "net/names.h"
 
 namespace lazuli::net {
@@ -103,7 +104,17 @@ bool is_valid_user_name(std::string_view name) {
 ClusterConfig ClusterConfig::load(const std::filesystem::path& path) {
   std::error_code failure;
   const std::filesystem::path file = is_directory(path, failure) ? path / kClusterFileName : path;
-  const std::string text = read_file(file, kMaxFileBytes);
+  std::string text;
+  try {
+    text = read_file(file, kMaxFileBytes);
+  } catch (const Error& error) {
+    // As for want of descriptors, or while a network folder is away.
+    if (access(file.c_str(), R_OK) == 0 ? !is_directory(file, failure)
+                                        : errno == EIO || errno == ESTALE || errno == ETIMEDOUT ||
+                                              errno == ENOTCONN || errno == EHOSTDOWN)
+      throw PassingError("{}", error.what());
+    throw;
+  }
   if (text.size() > kMaxFileBytes) {
     throw Error("{} is too large to be a cluster's configuration", file.string());
   }
@@ -111,6 +122,8 @@ ClusterConfig ClusterConfig::load(const std::filesystem::path& path) {
     return parse(text);
   } catch (const toml::parse_error& error) {
     throw Error("{}:{}: {}", file.string(), error.source().begin.line, error.description());
+  } catch (const PassingError& error) {
+    throw PassingError("{}: {}", file.string(), error.what());
   } catch (const Error& error) {
     throw Error("{}: {}", file.string(), error.what());
   }

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/hash.h"
+#include "base/passing_error.h"
 #include "base/time.h"
 
 namespace lazuli::net {
@@ -96,11 +97,11 @@ Address last_known(const Address& address) {
     try {
       std::thread(refresh, address).detach();
     } catch (const std::system_error& error) {
-      throw Error("cannot look up '{}': {}", host.name, error.what());
+      throw PassingError("cannot look up '{}': {}", host.name, error.what());
     }
     host.next_look_up = kNever;
   }
-  if (host.ip == 0) throw Error("{}", host.failure);
+  if (host.ip == 0) throw PassingError("{}", host.failure);
   return {host.ip, address.port};
 }
 

@@ -59,6 +59,9 @@ class Client::Impl {
   }
 
   Session& session() { return *session_; }
+  [[nodiscard]] const Receipt& receipt() const {
+    return session_->receipt().repeat_key.empty() ? earlier_receipt_ : session_->receipt();
+  }
   [[nodiscard]] Hash cluster() const { return config_.id.value_or(Hash()); }
   [[nodiscard]] const std::string& user() const { return config_.credential.identity.user; }
 
@@ -75,8 +78,10 @@ class Client::Impl {
         throw Interrupted();
       }
     } catch (const StoreError& error) {
+      // That will not pass, unlike an outage.
+      const bool is_refused = error.kind() == StoreError::Kind::kUnavailable && session_->is_turned_away();
       reset();
-      throw StoreError(error.kind(), explain(error));
+      throw StoreError(is_refused ? StoreError::Kind::kRefused : error.kind(), explain(error));
     } catch (...) {
       reset();
       throw;
@@ -105,6 +110,7 @@ class Client::Impl {
   // Drops whatever the last call left unfinished. A command that follows a job goes on doing so.
   void reset() {
     const std::optional<Hash> followed = session_ ? session_->followed() : std::nullopt;
+    if (session_) earlier_receipt_ = receipt();
     session_.emplace(
         *transport_, config_.replicas, random_hash(),
         [] { return Duration(std::chrono::system_clock::now().time_since_epoch()); }, followed);
@@ -123,6 +129,7 @@ class Client::Impl {
   const net::ClusterConfig config_;
   const std::unique_ptr<net::SocketTransport> transport_;
   std::optional<Session> session_;
+  Receipt earlier_receipt_;  // Of a session that has been dropped.
   std::atomic<bool> interrupted_ = false;
 };
 
@@ -134,10 +141,10 @@ Client::Client(const net::ClusterConfig& config) : impl_(std::make_unique<Impl>(
 Client::~Client() = default;
 
 Hash Client::submit(const Submission& submission) {
-  const Hash job = impl_->run(impl_->session().submit(submission, impl_->user()));
-  receipt_ = impl_->session().receipt();
-  return job;
+  return impl_->run(impl_->session().submit(submission, impl_->user()));
 }
+
+const Receipt& Client::receipt() const { return impl_->receipt(); }
 
 JobStatus Client::status(const Hash& job) { return impl_->run(impl_->session().status(job)); }
 
@@ -149,9 +156,12 @@ Manifest Client::saved(const Hash& job) { return impl_->run(impl_->session().sav
 
 void Client::result(const Hash& job, const Manifest& saved, const Sink& sink) {
   Spool spool;
-  impl_->run(impl_->session().download(job, ChunkWriter::Stream::kResult, saved,
-                                       [&](std::string_view bytes) { spool.append(bytes); }));
+  output(job, saved, [&](std::string_view bytes) { spool.append(bytes); });
   spool.replay(sink);
+}
+
+void Client::output(const Hash& job, const Manifest& saved, const Sink& sink) {
+  impl_->run(impl_->session().download(job, ChunkWriter::Stream::kResult, saved, sink));
 }
 
 void Client::file(const Hash& job, Files files, const std::string& path, const Sink& sink) {
@@ -174,6 +184,10 @@ void Client::pages(const Hash& job, const Files& files, const Sink& sink) {
 
 void Client::rows(const Hash& sweep, const RowSink& sink) { impl_->run(impl_->session().rows(sweep, sink)); }
 
+size_t Client::some_rows(const Hash& sweep, const std::vector<uint32_t>& numbers, const RowSink& sink) {
+  return impl_->run(impl_->session().some_rows(sweep, numbers, sink)).jobs_size();
+}
+
 void Client::follow_rows(const Hash& sweep, const RowSink& sink) {
   impl_->run(impl_->session().follow_rows(sweep, sink));
 }
@@ -183,9 +197,7 @@ JobStatus Client::watch(const Hash& job, const Sink& sink, const Observer& obser
 }
 
 Hash Client::resume(const Hash& job, const JobLimits& limits, const std::string& key) {
-  const Hash heir = impl_->run(impl_->session().resume(job, limits, key));
-  receipt_ = impl_->session().receipt();
-  return heir;
+  return impl_->run(impl_->session().resume(job, limits, key));
 }
 
 JobRecord Client::job(const Hash& job) {

@@ -93,8 +93,8 @@ class Client {
   // Submits a job that goes on from the last snapshot of one that has stopped. It has that one's memory
   // limit.
   Hash resume(const Hash& job, const JobLimits& limits, const std::string& key);
-  // Of the last submission.
-  [[nodiscard]] const Receipt& receipt() const { return receipt_; }
+  // Of the last submission. After kUnknown it has only the keys.
+  [[nodiscard]] const Receipt& receipt() const;
   JobStatus status(const Hash& job);
   // Returns as soon as the job is saved, failed or cancelled, and outlasts any outage of the store. Calls
   // `observer`, if set, about four times a second until then.
@@ -104,10 +104,14 @@ class Client {
   // These two call `sink` only once all has been fetched and checked. The first gives standard output.
   void result(const Hash& job, const Manifest& saved, const Sink& sink);
   void file(const Hash& job, Files files, const std::string& path, const Sink& sink);
+  // Gives each piece of standard output, checked, as it comes.
+  void output(const Hash& job, const Manifest& saved, const Sink& sink);
   // Gives each page that those files have a part in, checked, as it comes.
   void pages(const Hash& job, const Files& files, const Sink& sink);
   // Gives a sweep's rows in order, each as it is now, with its whole result if it is saved.
   void rows(const Hash& sweep, const RowSink& sink);
+  // Likewise the first few of those rows. Returns how many.
+  size_t some_rows(const Hash& sweep, const std::vector<uint32_t>& numbers, const RowSink& sink);
   // Gives each once it has ended, and outlasts any outage of the store.
   void follow_rows(const Hash& sweep, const RowSink& sink);
   // Like wait(), but also gives `sink` the job's output so far, and then as it comes.
@@ -184,7 +188,6 @@ class Client {
  private:
   class Impl;
   std::unique_ptr<Impl> impl_;
-  Receipt receipt_;
 };
 
 }  // namespace lazuli::store

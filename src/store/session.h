@@ -33,6 +33,7 @@ class Session : public net::Process {
   [[nodiscard]] const Receipt& receipt() const { return receipt_; }
   // The job that it has been told exists, and for which it waits through outages.
   [[nodiscard]] std::optional<Hash> followed() const { return followed_; }
+  [[nodiscard]] bool is_turned_away() const { return caller_.is_turned_away(); }
 
   // `user` is the credential's, and is empty for the cluster key.
   Task<Hash> submit(Submission submission, std::string user);
@@ -44,6 +45,8 @@ class Session : public net::Process {
   Task<> result(Hash job, Client::Sink sink);
   Task<> download(Hash job, ChunkWriter::Stream stream, Manifest manifest, Client::Sink sink);
   Task<> rows(Hash sweep, Client::RowSink sink);
+  // Gives the sink the first of those rows, and as many after it as the reply has.
+  Task<Reply> some_rows(Hash sweep, std::span<const uint32_t> numbers, const Client::RowSink& sink);
   Task<> follow_rows(Hash sweep, Client::RowSink sink);
   Task<JobStatus> watch(Hash job, Client::Sink sink, Client::Observer observer);
   Task<std::string> trace(Hash job);
@@ -83,8 +86,6 @@ class Session : public net::Process {
   Task<> append(ChunkWriter& writer, const Reader& read, Refusal* refusal);
   // With `refusal`, it reads on to the end even if the store has no room.
   Task<Manifest> upload(const Submission& submission, std::string nonce, Refusal* refusal = nullptr);
-  // Gives the sink the first of those rows, and as many after it as the reply has.
-  Task<Reply> some_rows(Hash sweep, std::span<const uint32_t> numbers, const Client::RowSink& sink);
   Task<> upload_pages(std::vector<std::string> pages, std::string nonce);
   Task<> discard_upload(std::string nonce);
   Task<> try_briefly(Request request);

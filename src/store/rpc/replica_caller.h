@@ -34,10 +34,10 @@ class ReplicaCaller {
   Task<Reply> call(Request request, Duration patience, const bool* abandoned = nullptr);
 
   [[nodiscard]] const std::vector<net::Address>& replicas() const { return replicas_; }
-
- private:
+  // Whether a majority refuses this client's key.
   [[nodiscard]] bool is_turned_away() const;
 
+ private:
   Rpc& rpc_;
   const std::vector<net::Address> replicas_;
   size_t current_ = 0;

@@ -41,7 +41,7 @@ Task<> require_admitted(Quorum& quorum, const net::Identity& identity) {
   if (seen.user.name().empty() || identity.serial != seen.user.serial())
     refuse("the store does not know this credential of {}: ask for a new one", identity.user);
   if (seen.view.loss_alarm() % 2 == 1) {
-    refuse(
+    unavailable(
         "the store has been restored or has lost data, so users are refused until the operator runs `lazuli "
         "cluster accept-loss`");
   }
