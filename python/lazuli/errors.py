@@ -4,6 +4,13 @@
 class Error(Exception):
     """The command failed, as when a program does not compile."""
 
+    def __str__(self) -> str:
+        return str(self.args[0]) if self.args else ""
+
+
+class BadWord(Error, ValueError):
+    """A word or a row that no job can be given."""
+
 
 class Unavailable(Error):
     """The cluster refused, or could not be reached. A job that was being submitted never runs."""
@@ -12,9 +19,9 @@ class Unavailable(Error):
 class OutcomeUnknown(Error):
     """Contact was lost while submitting. Submit the same with `key=error.key` to get that job."""
 
-    @property
-    def key(self) -> str:
-        return str(self).rpartition("repeat the command with --id ")[2]
+    def __init__(self, message: str, key: str = "") -> None:
+        super().__init__(message, key)
+        self.key = key
 
 
 class JobFailed(Error):
@@ -23,6 +30,3 @@ class JobFailed(Error):
     def __init__(self, message: str, kind: str) -> None:
         super().__init__(message, kind)
         self.kind = kind
-
-    def __str__(self) -> str:
-        return str(self.args[0])

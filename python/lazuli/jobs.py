@@ -1,112 +1,107 @@
-"""Jobs and sweeps as futures, and the threads that settle them."""
+"""Jobs and sweeps as futures."""
 
-import base64
 import json
 import threading
-import time
-from concurrent.futures import Future
+from collections.abc import Callable
+from concurrent.futures import Future, InvalidStateError, wait
 from contextlib import suppress
-from typing import Any, Union
+from typing import Any
 
 from .command import Command, Word, text_of
-from .errors import Error, JobFailed
-
-LEAST_POLL_SECONDS = 0.01
-MOST_POLL_SECONDS = 0.5
-
-Outcome = Union[bytes, Exception, None]  # None if the job was cancelled.
-
-
-def outcome_of(line: "dict[str, Any]") -> Outcome:
-    """From a line of `result --json`."""
-    if line["state"] == "saved":
-        return base64.b64decode(line["output_base64"]) if "output_base64" in line else str(line["output"]).encode()
-    return JobFailed(line["error"], line["failure_kind"]) if line["state"] == "failed" else None
+from .errors import Error
+from .watcher import Outcome, call_back, current, watch
 
 
 class Named:
     """What jobs, rows and sweeps all allow. Each method runs the command of its name."""
 
-    id: str
+    id: str  # Empty for a sweep of no rows, which the cluster does not have.
     _command: Command
 
     def status(self) -> "dict[str, Any]":
-        return dict(json.loads(self._command.run("status", "--json", self.id)))
+        if not self.id:
+            raise Error("a sweep of no rows has no status")
+        return dict(json.loads(self._run("status", "--json")))
 
     def hold(self) -> None:
-        self._command.run("hold", self.id)
+        self._run("hold")
 
     def release(self) -> None:
-        self._command.run("release", self.id)
+        self._run("release")
 
     def delete(self) -> None:
-        self._command.run("delete", self.id)
+        self._run("delete")
 
     def download(self, folder: Word) -> None:
         """Writes the files of a saved result."""
-        self._command.run("result", "--output-dir", folder, self.id)
+        self._run("result", f"--output-dir={text_of(folder)}")
+
+    def _run(self, verb: str, *options: str) -> bytes:
+        return self._command.run(verb, *options, self.id) if self.id else b""
 
 
 class Job(Future[bytes], Named):
     """A job, or a row of a sweep. Its result is its output. `args` of a row are its own words."""
 
-    def __init__(self, command: Command, name: str, args: "list[str]") -> None:
+    def __init__(self, command: Command, submission: str, row: int, args: "list[str]") -> None:
+        self._process = current()
         super().__init__()
-        self.id = name
+        self.id = f"{submission}:{row}" if row else submission
         self.args = args
         self._command = command
-        self._settling = threading.RLock()
+        self._submission = submission
+        self._row = row
+
+    @property
+    def _condition(self) -> threading.Condition:
+        """Whatever uses a future takes this first. So here a forked process begins to follow one that it inherited."""
+        if self._process is not current():
+            with current().lock:
+                if self._process is not current():
+                    self._own_condition = threading.Condition()
+                    self._process = current()
+                    if not self.done():
+                        watch(self._command, [self])
+        return self._own_condition
+
+    @_condition.setter
+    def _condition(self, condition: threading.Condition) -> None:
+        self._own_condition = condition
+
+    def add_done_callback(self, fn: "Callable[[Job], object]") -> None:
+        super().add_done_callback(lambda _: call_back(lambda: fn(self)))
 
     def cancel(self) -> bool:
         """Stops it even if it is running. Returns False if it had ended otherwise."""
         if not self.done():
-            self._command.run("cancel", self.id)
-            self._read()
+            self._run("cancel")
+            watch(self._command, [])
+            wait([self])
         return self.cancelled()
 
     def running(self) -> bool:
         return not self.done() and self.status()["state"] == "running"
 
     def log(self) -> str:
-        return self._command.run("log", self.id).decode(errors="replace")
+        return self._run("log").decode(errors="replace")
 
     def file(self, path: Word) -> bytes:
         """One that it wrote. It waits for the job."""
         self.result()
-        return self._command.run("result", "--file", path, self.id)
+        return self._run("result", "--wait", f"--file={text_of(path)}")
 
     def __truediv__(self, path: Word) -> str:
         """Names a file that it will write, for another job's `data`."""
         return f"job:{self.id}/{text_of(path)}"
 
-    def _read_in_background(self) -> "Job":
-        threading.Thread(target=self._read, name="lazuli-row", daemon=True).start()
-        return self
-
-    def _read(self) -> None:
-        # A long output comes several times as fast without JSON. But only that waits, and says why a job failed.
-        with suppress(Error):
-            return self._settle(self._command.run("result", self.id))
-        line = None
-        try:
-            for text in self._command.lines("result", "--wait", "--json", self.id):
-                line = json.loads(text)
-                self._settle(outcome_of(line))
-        except Error as error:
-            if line is None:
-                self._settle(error)
-
-    def _settle(self, outcome: Outcome) -> None:
-        """Only the first call counts."""
-        with self._settling:
-            if self.done():
-                return
+    def _settle(self, outcome: Outcome, args: "list[str]") -> None:
+        self.args = self.args or args
+        with suppress(InvalidStateError):
             if isinstance(outcome, bytes):
                 self.set_result(outcome)
             elif outcome is not None:
                 self.set_exception(outcome)
-            else:
-                super().cancel()
+            elif not self.done() and super().cancel():
                 self.set_running_or_notify_cancel()
 
 
@@ -114,60 +109,12 @@ class Sweep(list[Job], Named):
     """Its rows, in order."""
 
     def __init__(self, command: Command, name: str, rows: "list[list[str]]") -> None:
-        super().__init__(Job(command, f"{name}:{number}", row) for number, row in enumerate(rows, 1))
+        super().__init__(Job(command, name, number, row) for number, row in enumerate(rows, 1))
         self.id = name
         self._command = command
         if rows:
-            threading.Thread(target=self._follow, args=(tuple(self),), name="lazuli-sweep", daemon=True).start()
+            watch(command, self)
 
     def cancel(self) -> None:
         """Cancels every row that has not ended. Their futures follow in a moment."""
-        self._command.run("cancel", self.id)
-
-    def _follow(self, rows: "tuple[Job, ...]") -> None:
-        try:
-            for text in self._command.lines("result", "--json", "--follow", self.id):
-                line = json.loads(text)
-                row = rows[line["row"] - 1]
-                row.args = row.args or line["args"]
-                row._settle(outcome_of(line))
-        except (Error, OSError) as error:
-            for row in rows:
-                row._settle(error)
-
-
-class Watcher:
-    """Settles single jobs. One thread lists the unfinished ones, so a thousand futures cost no more than one."""
-
-    def __init__(self, command: Command) -> None:
-        self._command = command
-        self._lock = threading.Lock()
-        self._jobs: "list[Job]" = []  # The thread runs unless it is empty.
-        self._last_added = 0.0
-
-    def add(self, job: Job) -> Job:
-        with self._lock:
-            self._jobs.append(job)
-            self._last_added = time.monotonic()
-            if len(self._jobs) == 1:
-                threading.Thread(target=self._watch, name="lazuli-jobs", daemon=True).start()
-        return job
-
-    def _watch(self) -> None:
-        while True:
-            # A wait adds at most a fifth to the time of the newest job.
-            time.sleep(min(max((time.monotonic() - self._last_added) / 5, LEAST_POLL_SECONDS), MOST_POLL_SECONDS))
-            jobs = list(self._jobs)
-            try:
-                listed = self._command.lines("jobs", "--ids", "--state=queued,running,held")
-                unfinished = {line.decode().strip() for line in listed}
-                for job in jobs:
-                    if job.id not in unfinished and not job.done():
-                        job._read()
-            except (Error, OSError) as error:
-                for job in jobs:
-                    job._settle(error)
-            with self._lock:
-                self._jobs = [job for job in self._jobs if not job.done()]
-                if not self._jobs:
-                    return
+        self._run("cancel")

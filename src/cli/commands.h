@@ -21,6 +21,7 @@ using Arguments = std::vector<std::string>;
 void add_eval_command(CLI::App& app, const Arguments& arguments);
 void add_run_command(CLI::App& app, const Arguments& arguments);
 void add_job_commands(CLI::App& app, const Arguments& arguments);
+void add_follow_command(CLI::App& app);
 void add_get_command(CLI::App& app);
 void add_usage_commands(CLI::App& app);
 void add_profile_command(CLI::App& app);
@@ -100,6 +101,8 @@ struct JobOptions {
   int priority = 0;
 };
 
+// Prints the id of the job that `submit` makes.
+void print_submitted(store::Client& client, const std::function<Hash()>& submit);
 // After a submission: says so if its key named an earlier job. If `quiet`, only if that has no result.
 void tell_of_repeat(store::Client& client, const Hash& job, bool quiet);
 

@@ -24,6 +24,7 @@ void describe(const CLI::App& command, const std::string& path, std::string& wor
   }
   std::string commands;
   for (const CLI::App* inner : command.get_subcommands({})) {
+    if (inner->get_group().empty()) continue;
     commands += " " + inner->get_name();
     paths += fmt::format("|{}/{}", path, inner->get_name());
     describe(*inner, path + "/" + inner->get_name(), words, paths);

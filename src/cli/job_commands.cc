@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <climits>
 #include <nlohmann/json.hpp>
+#include <thread>
 
+#include "base/passing_error.h"
 #include "cli/commands.h"
 #include "cli/data_names.h"
 #include "cli/exit.h"
@@ -57,9 +59,7 @@ void submit(const SubmitOptions& options, const Arguments& arguments) {
   store::Client client(options.cluster.load());
   store::Submission submission = options.job.submission(arguments);
   submission.feeds = find_feeds(client, options.job.program);
-  const Hash job = client.submit(submission);
-  print(job.hex() + '\n');
-  tell_of_repeat(client, job, false);
+  print_submitted(client, [&] { return client.submit(submission); });
 }
 
 // Whether another user's output would reach a terminal. A file or a pipe always gets the exact bytes.
@@ -173,7 +173,7 @@ void list(const ListOptions& query) {
   } else {
     print_table(jobs_table(found.jobs));
   }
-  if (!found.complete) throw ExitError(kUnavailable, std::string(store::kIncompleteListMessage));
+  if (!found.complete) throw PassingError("{}", store::kIncompleteListMessage);
 }
 
 void prune(const PruneOptions& options) {
@@ -187,9 +187,24 @@ void prune(const PruneOptions& options) {
 
 using Action = void (*)(store::Client&, const Hash&, const Query&);
 
+// Once a replica has answered for the job, the client itself waits through outages. This covers the time
+// before.
+void act_when_possible(const Query& query, Action action) {
+  for (bool has_told = false;; std::this_thread::sleep_for(1s)) {
+    try {
+      store::Client client(query.cluster.load());
+      return with_job(client, query.job, [&](const Hash& job) { action(client, job, query); });
+    } catch (const Error& error) {
+      if (!may_pass(error) || has_printed()) throw;
+      if (!std::exchange(has_told, true)) tell("Waiting: {}\n", printable_lines(error.what()));
+    }
+  }
+}
+
 // It goes on after one fails, unless the store is unavailable. The last comes first, so that cancelling a
 // queue does not start it.
 void act_on_each(const std::vector<std::string>& jobs, const Query& query, Action action) {
+  if (query.wait || query.follows) return act_when_possible(query, action);
   store::Client client(query.cluster.load());
   int code = 0;
   for (auto name = jobs.rbegin(); name != jobs.rend(); ++name) {
@@ -211,8 +226,10 @@ enum class Jobs : uint8_t { kOne, kSeveral };
 // further ones are the words that it has left over.
 std::vector<std::string> jobs_named(const Query& query) {
   std::vector<std::string> jobs{query.job};
+  bool are_names = false;
   for (const std::string& word : query.parser->remaining()) {
-    if (word.size() > 1 && word.starts_with('-') && !absl::ascii_isdigit(word[1]))
+    if (word == "--" && !std::exchange(are_names, true)) continue;
+    if (!are_names && word.size() > 1 && word.starts_with('-') && !absl::ascii_isdigit(word[1]))
       throw ExitError(kWrongUsage,
                       fmt::format("there is no option {}. See --help.", word.substr(0, word.find('='))));
     jobs.push_back(word);
@@ -235,6 +252,18 @@ Command<Query> about(Jobs jobs, CLI::App& app, const std::string& name, const st
 }
 
 }  // namespace
+
+void print_submitted(store::Client& client, const std::function<Hash()>& submit) {
+  Hash job;
+  try {
+    job = submit();
+  } catch (const store::StoreError& error) {
+    if (error.exit_code() == kUnknown) note_key_to_repeat(client.receipt().repeat_key);
+    throw;
+  }
+  print(job.hex() + '\n');
+  tell_of_repeat(client, job, false);
+}
 
 void tell_of_repeat(store::Client& client, const Hash& job, bool quiet) {
   const store::Receipt receipt = client.receipt();

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/passing_error.h"
 #include "cli/exit.h"
 #include "cli/format.h"
 #include "store/encoding.h"
@@ -30,8 +31,7 @@ bool is_start_of_id(const std::string& name) {
 store::JobList list_all(store::Client& client, const store::JobFilter& filter) {
   store::JobList list = client.list(filter);
   if (!list.complete)
-    throw ExitError(kUnavailable,
-                    fmt::format("{}, so only a whole id can name a job", store::kIncompleteListMessage));
+    throw PassingError("{}, so only a whole id can name a job", store::kIncompleteListMessage);
   return list;
 }
 

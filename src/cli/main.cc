@@ -1,5 +1,7 @@
 // The program `lazuli`. Results go to standard output, and everything else to standard error.
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <openssl/crypto.h>
 
 #include <algorithm>
@@ -7,6 +9,7 @@
 #include <cstdio>
 #include <sstream>
 
+#include "base/file.h"
 #include "base/switch.h"
 #include "cli/commands.h"
 #include "cli/exit.h"
@@ -15,6 +18,8 @@
 
 namespace lazuli::cli {
 namespace {
+
+constexpr size_t kMaxWordsBytes = size_t{64} << 20;
 
 constexpr const char* kFooter = R"(Examples:
   lazuli eval Queens.hs -- 12     evaluate in one process
@@ -57,6 +62,7 @@ void add_commands(CLI::App& app, const Arguments& arguments) {
   add_eval_command(app, arguments);
   add_run_command(app, arguments);
   add_job_commands(app, arguments);
+  add_follow_command(app);
   add_get_command(app);
   add_usage_commands(app);
   add_profile_command(app);
@@ -94,21 +100,45 @@ std::vector<std::string> for_parser(std::span<const std::string> words) {
   return reversed;
 }
 
+// For the options that other programs give before the command, as NAME=DESCRIPTOR.
+std::optional<int> take_descriptor(std::vector<std::string>& words, const std::string& name) {
+  int descriptor = 0;
+  if (words.empty() || !words[0].starts_with(name + "=") ||
+      !absl::SimpleAtoi(words[0].substr(name.size() + 1), &descriptor))
+    return std::nullopt;
+  words.erase(words.begin());
+  return descriptor;
+}
+
+// The system limits a command line, and each word of it, to less than a job may have.
+void read_words(int descriptor, std::vector<std::string>& words) {
+  const std::string text = read_file(fmt::format("/proc/self/fd/{}", descriptor), kMaxWordsBytes);
+  if (text.size() > kMaxWordsBytes)
+    throw ExitError(kUnavailable,
+                    fmt::format("the command is over the limit of {} MiB", kMaxWordsBytes >> 20));
+  if (!text.ends_with('\0')) throw ExitError(kWrongUsage, "--words-from needs a zero byte after each word");
+  const std::vector<std::string> read = absl::StrSplit(absl::string_view(text.data(), text.size() - 1), '\0');
+  words.insert(words.begin(), read.begin(), read.end());
+}
+
 int run(std::vector<std::string> words) {
+  if (const std::optional<int> descriptor = take_descriptor(words, "--words-from"))
+    read_words(*descriptor, words);
+  const bool takes_arguments =
+      !words.empty() && (words[0] == "eval" || words[0] == "run" || words[0] == "submit");
   // The program's own arguments never reach the parser, which would reinterpret some of them.
   const auto separator = std::ranges::find(words, "--");
   const Arguments arguments(separator == words.end() ? separator : separator + 1, words.end());
   std::vector<std::string> reversed = for_parser({words.begin(), separator});
+  // For other commands, they are names that may begin with a dash.
+  if (!takes_arguments && !arguments.empty())
+    reversed.insert(reversed.begin(), words.rbegin(), std::make_reverse_iterator(separator));
 
   CLI::App app("Runs a lazy functional program on many machines.", "lazuli");
   add_commands(app, arguments);
   if (reversed.empty()) {
     std::fputs(app.help().c_str(), stderr);
     return kWrongUsage;
-  }
-  const bool takes_arguments = words[0] == "eval" || words[0] == "run" || words[0] == "submit";
-  if (!arguments.empty() && !takes_arguments) {
-    return report("only eval, run and submit take arguments after --", kWrongUsage);
   }
   try {
     app.parse(reversed);
@@ -118,6 +148,8 @@ int run(std::vector<std::string> words) {
     print(text.view());
     return code;
   } catch (const CLI::ParseError& error) {
+    if (!arguments.empty() && !takes_arguments)
+      return report("only eval, run and submit take arguments after --", kWrongUsage);
     if (app.get_subcommands().empty() && !words[0].starts_with('-')) {
       return report(fmt::format("there is no command '{}'. See --help.", words[0]), kWrongUsage);
     }
@@ -145,11 +177,21 @@ int main(int argc, char** argv) {
   // command's time.
   OPENSSL_init_crypto(
       OPENSSL_INIT_NO_ATEXIT | OPENSSL_INIT_NO_ADD_ALL_CIPHERS | OPENSSL_INIT_NO_ADD_ALL_DIGESTS, nullptr);
+  std::vector<std::string> words(argv + 1, argv + argc);
+  const std::optional<int> reports_to = cli::take_descriptor(words, "--report-to");
+  int code = 0;
   try {
     cli::start_command_log();
     lazuli::Switch::check_environment();
-    return cli::run({argv + 1, argv + argc});
+    code = cli::run(std::move(words));
   } catch (const std::exception& error) {
-    return cli::report(error);
+    code = cli::report(error);
   }
+  try {
+    cli::finish_output();
+  } catch (const std::exception& error) {
+    code = std::max(code, cli::report(error));
+  }
+  if (reports_to) cli::write_report(*reports_to, code);
+  return code;
 }

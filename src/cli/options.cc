@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/descriptor.h"
+#include "base/passing_error.h"
 #include "cli/commands.h"
 #include "cli/data_names.h"
 #include "cli/exit.h"
@@ -58,6 +59,8 @@ net::ClusterConfig ClusterOption::load() const {
   try {
     LocalCluster::refuse_copy(path);
     return net::ClusterConfig::load(path);
+  } catch (const PassingError&) {
+    throw;
   } catch (const Error& error) {
     throw ExitError(kUnavailable, error.what());
   }

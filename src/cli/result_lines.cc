@@ -25,12 +25,9 @@ bool is_utf8(std::string_view text) {
 
 std::string line_of(const store::JobStatus& row, std::string_view output) {
   const uint32_t number = store::row_number(Hash::from_bytes(row.id()));
-  Json line{{"row", number == 0 ? Json() : Json(number)},
-            {"args", std::vector<std::string>(row.arguments().begin(), row.arguments().end())},
-            {"state", store::state_name(row.state())},
-            {"failure_kind", text_or_null(store::failure_kind(row))},
-            {"error", text_or_null(row.error())},
-            {"output", row.state() == store::SAVED ? Json(output) : Json()}};
+  Json line{{"row", number == 0 ? Json() : Json(number)}};
+  line.update(outcome_json(row));
+  line["output"] = row.state() == store::SAVED ? Json(output) : Json();
   if (!is_utf8(output)) line["output_base64"] = absl::Base64Escape({output.data(), output.size()});
   return json_text(line, -1) + '\n';
 }
@@ -51,48 +48,66 @@ class RowTally {
   size_t unsaved_ = 0;
 };
 
-// A temporary cluster is about to go, so the output must not depend on the folder.
-void write_and_print(const std::function<void()>& write, const std::function<void()>& print) {
+// The files arrive only once the store has given the output too, and before any of that is printed. A
+// temporary cluster is about to go, so a fault of this machine that stops the one does not stop the other.
+void write_and_print(const std::string& output_dir, const std::function<void(OutputFolder&)>& fetch,
+                     const std::function<void(const store::Client::Sink&)>& read,
+                     const store::Client::Sink& print) {
   std::exception_ptr failure;
-  try {
-    write();
-  } catch (const store::StoreError&) {
-    throw;
-  } catch (const std::exception&) {
-    failure = std::current_exception();
-  }
-  print();
+  const auto succeeds = [&](const auto& step) {
+    try {
+      step();
+      return true;
+    } catch (const store::StoreError&) {
+      throw;
+    } catch (const store::Interrupted&) {
+      throw;
+    } catch (const std::exception&) {
+      if (!failure) failure = std::current_exception();
+      return false;
+    }
+  };
+  std::optional<OutputFolder> folder;
+  if (!output_dir.empty() && !succeeds([&] { fetch(folder.emplace(output_dir)); })) folder.reset();
+  const auto deliver = [&] {
+    if (folder) succeeds([&] { folder->finish(); });
+    folder.reset();
+  };
+  succeeds([&] {
+    read([&](std::string_view bytes) {
+      deliver();
+      print(bytes);
+    });
+  });
+  deliver();
   if (failure) std::rethrow_exception(failure);
 }
 
-void write_files(store::Client& client, const Hash& job, const store::Files& files,
-                 const std::string& output_dir) {
-  if (output_dir.empty()) return;
-  OutputFolder folder(output_dir);
-  folder.fetch(client, job, files);
-  folder.finish();
-}
-
-// `take` adds each row to what `print` then prints. Files come afterwards, since the client does one thing at
-// a time.
+// `take` adds each row to `text`, which is then printed. Files come afterwards, since the client does one
+// thing at a time.
 void give_rows(store::Client& client, const Hash& sweep, const std::string& output_dir,
-               const std::function<void(const store::JobStatus&, std::string_view)>& take,
-               const std::function<void()>& print) {
+               const std::function<void(const store::JobStatus&, std::string_view)>& take, store::Spool& text,
+               const store::Client::Sink& print) {
   std::vector<std::pair<Hash, store::Files>> writers;
   client.rows(sweep, [&](const store::JobStatus& row, std::string_view output, const store::Files& files) {
     take(row, output);
     if (!output_dir.empty() && !files.list().empty()) writers.emplace_back(Hash::from_bytes(row.id()), files);
   });
-  const auto write = [&] {
-    OutputFolder folder(output_dir);
+  const auto fetch = [&](OutputFolder& folder) {
     for (const auto& [row, files] : writers)
       folder.fetch(client, row, files, std::to_string(store::row_number(row)));
-    folder.finish();
   };
-  write_and_print(write, print);
+  write_and_print(output_dir, fetch, [&](const store::Client::Sink& sink) { text.replay(sink); }, print);
 }
 
 }  // namespace
+
+Json outcome_json(const store::JobStatus& status) {
+  return {{"args", std::vector<std::string>(status.arguments().begin(), status.arguments().end())},
+          {"state", store::state_name(status.state())},
+          {"failure_kind", text_or_null(store::failure_kind(status))},
+          {"error", text_or_null(status.error())}};
+}
 
 void print_result(store::Client& client, const Hash& job, const std::string& output_dir,
                   const store::Client::Sink& print) {
@@ -103,11 +118,12 @@ void print_result(store::Client& client, const Hash& job, const std::string& out
       store::require_saved(row);
       outputs.append(output);
     };
-    return give_rows(client, job, output_dir, add, [&] { outputs.replay(print); });
+    return give_rows(client, job, output_dir, add, outputs, print);
   }
   const store::Manifest saved = client.saved(job);
-  write_and_print([&] { write_files(client, job, saved.written(), output_dir); },
-                  [&] { client.result(job, saved, print); });
+  write_and_print(
+      output_dir, [&](OutputFolder& folder) { folder.fetch(client, job, saved.written()); },
+      [&](const store::Client::Sink& sink) { client.result(job, saved, sink); }, print);
   if (const int files = saved.written().list_size(); files > 0 && output_dir.empty())
     tell("The job also wrote {} file{}: see --files and --output-dir.\n", files, files == 1 ? "" : "s");
 }
@@ -120,7 +136,7 @@ void print_result_lines(store::Client& client, const Hash& job, const std::strin
     tally.add(row);
   };
   if (store::is_sweep(job)) {
-    give_rows(client, job, output_dir, add, [&] { lines.replay(print); });
+    give_rows(client, job, output_dir, add, lines, print);
     return tally.require_saved();
   }
   store::JobStatus status = client.status(job);
@@ -131,8 +147,9 @@ void print_result_lines(store::Client& client, const Hash& job, const std::strin
   const store::Manifest saved = status.state() == store::SAVED ? client.saved(job) : store::Manifest();
   client.result(job, saved, [&](std::string_view bytes) { output += bytes; });
   add(status, output);
-  write_and_print([&] { write_files(client, job, saved.written(), output_dir); },
-                  [&] { lines.replay(print); });
+  write_and_print(
+      output_dir, [&](OutputFolder& folder) { folder.fetch(client, job, saved.written()); },
+      [&](const store::Client::Sink& sink) { lines.replay(sink); }, print);
   store::require_saved(status);
 }
 

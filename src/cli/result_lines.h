@@ -1,9 +1,13 @@
 // What `result` and `run` give: a job's output, or a line of JSON for each row of a sweep, and the files.
 #pragma once
 
+#include "cli/format.h"
 #include "store/client.h"
 
 namespace lazuli::cli {
+
+// A line's `args`, `state`, `failure_kind` and `error`.
+Json outcome_json(const store::JobStatus& status);
 
 // The files go to `output_dir` unless that is empty. If they cannot, the rest is still printed.
 void print_result(store::Client& client, const Hash& job, const std::string& output_dir,

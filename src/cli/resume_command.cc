@@ -1,7 +1,6 @@
 // lazuli resume
 #include "cli/commands.h"
 #include "cli/job_names.h"
-#include "cli/streams.h"
 
 namespace lazuli::cli {
 namespace {
@@ -20,9 +19,7 @@ void resume(const ResumeOptions& options) {
   limits.set_seconds(options.seconds);
   limits.set_cpu_seconds(options.cpu_seconds);
   const auto go_on_from = [&](const Hash& job) {
-    const Hash heir = client.resume(job, limits, options.key);
-    print(heir.hex() + '\n');
-    tell_of_repeat(client, heir, false);
+    print_submitted(client, [&] { return client.resume(job, limits, options.key); });
   };
   with_job(client, options.job, go_on_from, options.key);
 }

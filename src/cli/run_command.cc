@@ -60,6 +60,7 @@ class InterruptibleClient : public store::Client {
 [[noreturn]] void rethrow_after_submitting(const store::StoreError& error, const Hash& job,
                                            const std::string& key) {
   if (error.exit_code() == kFailed) throw ExitError(kFailed, error.what());
+  note_key_to_repeat(key);
   throw ExitError(
       kUnknown,
       fmt::format("{}\nJob {} was submitted, and may still run or be saved: repeat the command with --id {}",

@@ -15,6 +15,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Linux allows a word 128 KiB, and a whole command line at least as much, environment included.
+constexpr size_t kLongestCommandLine = 32 << 10;
+
 std::string shell_word(std::string_view text) {
   const auto is_plain = [](char c) {
     return absl::ascii_isalnum(c) || std::string_view("_-+=./,:").find(c) != std::string_view::npos;
@@ -59,7 +62,7 @@ std::string script_path(const fs::path& name) { return "\"$here\"/" + shell_word
 }  // namespace
 
 std::string run_script(const Hash& id, const store::JobRecord& job, const JobFiles& files, int64_t seed) {
-  std::string command = "lazuli run" + options_of(job);
+  std::string command = "run" + options_of(job);
   const auto attach = [&](const std::string& known_as, const fs::path& name) {
     command += fmt::format(" --file-as {} {}", name_word(known_as), script_path(name));
   };
@@ -86,9 +89,16 @@ std::string run_script(const Hash& id, const store::JobRecord& job, const JobFil
   command += R"( "$@" )" + script_path(files.main);
   if (!job.arguments().empty()) command += " --";
   for (const std::string& argument : job.arguments()) command += " " + shell_word(argument);
+  const std::string start =
+      command.size() <= kLongestCommandLine
+          ? "exec lazuli " + command
+          : fmt::format(
+                "words=$(mktemp) && exec 3< \"$words\" && printf '%s\\0' {} > \"$words\" &&\n"
+                "  rm \"$words\" && exec lazuli --words-from=3",
+                command);
   return fmt::format(
-      "#!/bin/sh\n# Job {}\nhere=$(CDPATH= cd -- \"$(dirname -- \"$0\")\" && pwd) &&\n  exec {} < {}\n",
-      id.hex(), command, script_path(files.input));
+      "#!/bin/sh\n# Job {}\nhere=$(CDPATH= cd -- \"$(dirname -- \"$0\")\" && pwd) &&\n  {} < {}\n", id.hex(),
+      start, script_path(files.input));
 }
 
 }  // namespace lazuli::cli

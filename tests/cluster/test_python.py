@@ -2,15 +2,19 @@
 
 import concurrent.futures
 import importlib
+import os
 import queue
 import re
 import shutil
 import signal
 import subprocess
 import sys
+from pathlib import Path
+from textwrap import dedent
 
 import pytest
-from harness import EXAMPLES, LAZULI, REPOSITORY
+from client_faults import Machine
+from harness import EXAMPLES, LAZULI, REPOSITORY, children_of
 from test_sweeps import ROWS, echo
 
 
@@ -102,3 +106,133 @@ def test_futures_outlast_an_outage(client, make_cluster, program):
     cluster.resume("node0")
     cluster.up()
     assert [future.result(timeout=90).decode() for future in futures] == [echo(row) for row in range(3)]
+
+
+def in_python(client, cluster, script, *words, **options):
+    """Runs a script that has `lab`, in a Python of its own."""
+    environment = cluster.environment | {"LAZULI": str(LAZULI), "PYTHONPATH": str(Path(client.__file__).parents[1])}
+    done = subprocess.run([sys.executable, "-c", f"import lazuli, os, sys\nlab = lazuli.Cluster()\n{dedent(script)}",
+                           *map(str, words)], env=environment, capture_output=True, timeout=120, **options)
+    assert done.returncode == 0, done.stderr.decode()
+    return done.stdout.decode()
+
+
+def followers():
+    return [child for child in children_of(os.getpid()) if b"\0follow\0" in Path(f"/proc/{child}/cmdline").read_bytes()]
+
+
+def test_a_sweep_that_is_submitted_as_one_job_is_whole_or_fails(client, cluster, program):
+    lab = client.Cluster(cluster.folder)
+    good, bad = (lab.submit(program(ROWS), ["c"], each=program(text, "rows"), time_limit=60)
+                 for text in ("1\n2\n", "1\nfail\n"))
+    assert good.result(timeout=90).decode() == echo(1) + echo(2)
+    assert isinstance(bad.exception(timeout=90), client.JobFailed)
+
+
+def test_failures_are_seen_though_exit_codes_are_lost(client, cluster, program):
+    script = """
+        print(lab.submit(sys.argv[1], ["c", "fail"], time_limit=60).exception(90).kind)
+        try:
+            lab.submit(sys.argv[2])
+        except lazuli.Error as error:
+            print("Bad.hs:1" in str(error))"""
+    assert in_python(client, cluster, script, program(ROWS), program("main = 1 +\n", "Bad.hs"),
+                     preexec_fn=lambda: signal.signal(signal.SIGCHLD, signal.SIG_IGN)) == "error\nTrue\n"
+
+
+def test_futures_end_in_a_forked_process_and_in_its_parent(client, cluster, program):
+    script = """
+        inherited = lab.submit(sys.argv[1], ["c", "endless"], time_limit=100)
+        inherited.hold()
+        if (child := os.fork()) == 0:
+            print(lab.submit(sys.argv[1], ["c", 1], time_limit=60).result(60).decode(), end="")
+            lab.job(inherited.id).cancel()
+            print(len(lazuli.wait([inherited], 60).done))
+            sys.exit()
+        assert os.waitpid(child, 0)[1] == 0
+        print(len(lazuli.wait([inherited], 60).done), inherited.cancelled())"""
+    assert in_python(client, cluster, script, program(ROWS)) == echo(1) + "1\n1 True\n"
+
+
+def test_futures_of_every_kind_share_one_process_and_outlast_a_want_of_descriptors(client, cluster, program):
+    script = """
+        import glob, resource, signal, threading, time
+        first = lab.submit(sys.argv[1], ["c", "endless"], time_limit=100)
+        first.hold()
+        sweeps = [lab.map(sys.argv[1], range(5), ["c"], data={"x": first}, time_limit=60) for _ in range(3)]
+        futures = [first, *sum(sweeps, []), *(lazuli.Cluster().job(row.id) for row in sweeps[0])]
+        [follower] = [pid for file in glob.glob("/proc/self/task/*/children") for pid in open(file).read().split()]
+        print(threading.active_count())
+        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (3, limits[1]))
+        os.kill(int(follower), signal.SIGKILL)
+        try:
+            first.status()
+        except lazuli.Error as error:
+            print("open files" in str(error))
+        print(len(lazuli.wait(futures, 3).done))
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+        first.cancel()
+        print({future.exception(60).kind for future in futures[1:]})"""
+    assert in_python(client, cluster, script, program(ROWS)) == "2\nTrue\n0\n{'dependency'}\n"
+
+
+def test_a_callback_may_wait_for_another_job_or_exit(client, cluster, program):
+    lab, called = client.Cluster(cluster.folder), queue.Queue()
+    first, second = (lab.submit(program(ROWS), ["c", "endless"], time_limit=100) for _ in range(2))
+    first.add_done_callback(lambda _: (called.put("began"), client.wait([second], 60), called.put(second.done())))
+    second.add_done_callback(lambda _: sys.exit())
+    second.add_done_callback(called.put)
+    cluster.ok("cancel", first.id)
+    assert called.get(timeout=60) == "began"
+    cluster.ok("cancel", second.id)
+    assert [called.get(timeout=90) for _ in range(2)] == [True, second]
+
+
+def test_every_option_key_and_word_can_be_passed(client, cluster, program):
+    lab = client.Cluster(cluster.folder)
+    source = program('import System.Environment\nmain = readFile "-n" >>= putStr >> getArgs >>= print . map length\n')
+    job = lab.submit(source, ["x" * 200000, ""], key="-k", file_as={"-n": program("text", "file")}, time_limit=60)
+    assert lab.job("-k").result(timeout=90) == job.result(timeout=90) == b"text[200000,0]\n"
+    with pytest.raises(client.Error, match="zero byte"):
+        lab.submit(source, ["\0"])
+    empty = lab.map(source, [])
+    empty.cancel()
+    empty.delete()
+
+
+def test_waiting_outlasts_a_name_server_and_a_restore_but_not_a_revocation(client, make_cluster, program, tmp_path,
+                                                                           monkeypatch):
+    cluster, file = make_cluster(1), tmp_path / "ada.toml"
+    cluster.ok("user", "add", "ada", "--output", file)
+    file.write_text(file.read_text().replace("'127.", "'at.127."))
+    machine = Machine(tmp_path / "machine", file)
+    for name, value in machine.variables.items():
+        monkeypatch.setenv(name, value)
+    lab, source = client.Cluster(file), program(ROWS)
+    cluster.pause("node0")
+    futures = [lab.submit(source, ["c", 0]), *lab.map(source, [1, 2], ["c"])]
+    endless = lab.submit(source, ["c", "endless"])
+    for each in (*futures, endless):
+        each.hold()
+    cluster.resume("node0")
+    with machine.fault("no-names") as reached:
+        for follower in followers():
+            os.kill(follower, signal.SIGKILL)
+        reached(3 * 4)
+        waiting = machine.start("result", "--wait", futures[0].id)
+        assert b"Waiting: " in waiting.stderr.readline()
+    cluster.ok("backup", tmp_path / "backup")
+    cluster.down()
+    for replica in range(3):
+        cluster.ok("restore", tmp_path / "backup", "--data", cluster.folder / f"data/replica{replica}")
+    cluster.up()
+    assert "accept-loss" in machine.fails(69, "jobs")
+    assert not client.wait(futures, timeout=2).done
+    cluster.ok("cluster", "accept-loss")
+    cluster.ok("release", *(future.id for future in futures))
+    assert [future.result(timeout=90).decode() for future in futures] == [echo(row) for row in range(3)]
+    assert waiting.communicate(timeout=90)[0].decode() == echo(0)
+    cluster.ok("user", "revoke", "ada")
+    assert not client.wait([endless], timeout=90).not_done
+    assert endless.cancelled() or type(endless.exception()) is client.Error

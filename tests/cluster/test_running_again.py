@@ -37,7 +37,7 @@ def test_a_main_file_never_takes_the_name_of_the_script_or_the_input(cluster, pr
     assert (tmp_path / "again/input").read_text() == ""
 
 
-def test_what_a_killed_get_left_is_removed_and_changes_no_name(cluster, program, tmp_path):
+def test_what_another_get_left_changes_no_name(cluster, program, tmp_path):
     job, _ = saved(cluster, program("main = print 7\n"))
     folder = tmp_path / "again"
     # In a container the repeat has the same process id, after which earlier releases named their folder.
@@ -45,7 +45,8 @@ def test_what_a_killed_get_left_is_removed_and_changes_no_name(cluster, program,
                         mkdir -p "$left" && touch "$left/Main.hs" "$left/run.sh"
                       done; exec lazuli get "$1" "$2" """, job, folder)
     assert sorted(path.name for path in folder.glob("[!.]*")) == ["Main.hs", "input", "run.sh"]
-    assert list(folder.glob(".lazuli-get-*")) == []
+    # For all that this machine knows, another is still writing it.
+    assert [path.name for path in folder.glob(".lazuli-get-*")] == [".lazuli-get-killed"]
 
 
 def test_a_file_in_the_folder_does_not_take_the_place_of_an_import(cluster, program, tmp_path):
@@ -59,3 +60,9 @@ def test_a_file_that_is_already_there_keeps_its_mode(cluster, program, tmp_path)
     main.chmod(0o600)
     cluster.ok("get", saved(cluster, main)[0], tmp_path)
     assert main.stat().st_mode & 0o777 == 0o600
+
+
+def test_a_row_with_a_word_too_long_for_a_command_line_runs_again(cluster, program, tmp_path):
+    main = program("import System.Environment\nmain = getArgs >>= print . map length\n")
+    sweep, result = saved(cluster, "--each", program(f"'' {'x' * 200000} \"it's\"\n", "rows"), main)
+    assert result == run_again(cluster, f"{sweep}:1", tmp_path / "again") == "[0,200000,4]\n"
