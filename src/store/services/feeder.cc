@@ -173,6 +173,12 @@ const Feeder::Job* Feeder::job_needing(const Hash& source) const {
 }
 
 Task<bool> Feeder::is_needed(Hash source) {
+  // This replica may only just have heard of a job that resumes another.
+  std::vector<JobPointer> heirs;
+  for (const auto& [id, job] : jobs_) {
+    if (!job->forebears.empty() && awaited_by(id) != nullptr) heirs.push_back(job);
+  }
+  for (const JobPointer& heir : heirs) co_await trace_forebears(*heir);
   for (const Time end = executor_.now() + kLinger; job_needing(source) != nullptr && executor_.now() < end;)
     co_await executor_.sleep(kLingerStep);
   const Job* job = job_needing(source);
@@ -211,7 +217,10 @@ Task<> Feeder::advance(Job& job) {
 
 Task<> Feeder::trace_forebears(Job& job) {
   while (!job.forebears.empty()) {
+    const size_t known = job.forebears.size();
     const std::optional<JobRecord> last = co_await fetch_record(quorum_, job.forebears.back());
+    // A deletion may be tracing them too.
+    if (job.forebears.size() != known) continue;
     if (job.ended || !last || last->resumes().empty()) co_return;
     const Hash next = Hash::from_bytes(last->resumes());
     if (std::ranges::count(job.forebears, next) > 0) co_return;

@@ -16,8 +16,9 @@
 // resumes in its turn: it may have ended before it had its own.
 //
 // A submission marks the source, and then looks for an announcement of its deletion. A deletion announces
-// itself, and then looks for the mark. If it finds one, it waits until no job lacks its copy. So only a
-// submission that overlaps the deletion can be acknowledged, and then fail for want of its source.
+// itself, and then looks for the mark. If it finds one, it waits until no job lacks its copy. A
+// submission looks again once its job exists, and if it then finds the announcement, it is acknowledged only
+// with its copy.
 #pragma once
 
 #include <deque>

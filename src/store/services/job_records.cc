@@ -192,6 +192,8 @@ Task<bool> settle(Quorum& quorum, Hash job, Outcome outcome, std::optional<uint6
   };
   if (is_settled()) co_await write_back(quorum, job, seen);
   if (is_settled()) co_return false;
+  // See Note [Lost jobs].
+  if (attempt && !seen.job && seen.view.certain()) reject("{}", no_such_job_message(job.hex()));
   if (outcome.kind() == Outcome::CLUSTER_FAILURE && attempt && seen.lease && seen.lease->attempt() > *attempt)
     reject("the job has another root");
   // The program's own end is the same in every run, and so denies nothing.

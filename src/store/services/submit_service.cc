@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "store/repeats.h"
+#include "store/services/lost_jobs.h"
 
 namespace lazuli::store {
 namespace {
@@ -11,6 +12,8 @@ namespace {
 // Clocks that differ by less may only have been read at different moments.
 constexpr uint64_t kClockSlackMs = 20;
 constexpr Duration kCountPatience = 200ms;
+constexpr Duration kCopyPatience = 10s;
+constexpr Duration kCopyInterval = 20ms;
 
 [[noreturn]] void refuse_swept() { refuse("the upload was pruned before it had ended"); }
 
@@ -29,6 +32,46 @@ Task<> require_unannounced(Quorum& quorum, Hash id, const JobRecord& job) {
   } catch (const StoreError& error) {
     throw StoreError(StoreError::Kind::kUnknown, error.what());
   }
+}
+
+// Whether a deletion may have begun, of the job from which the copy is to be made or of one on the way to it.
+Task<bool> may_lose_source(Quorum& quorum, JobRecord job, const Feed& feed) {
+  const auto is_going = [&](const Hash& id, const std::optional<JobRecord>& record) {
+    return is_deletion_announced(quorum, submission_of(id), record.value_or(JobRecord()).witnesses());
+  };
+  for (std::set<std::string> visited; !job.resumes().empty() && visited.insert(job.resumes()).second;) {
+    const Hash forebear = Hash::from_bytes(job.resumes());
+    const std::optional<JobRecord> record = co_await fetch_record(quorum, forebear);
+    if (!record || co_await is_going(forebear, record)) co_return true;
+    if (co_await fetch_copy(quorum, forebear, feed)) co_return false;
+    job = *record;
+  }
+  const Hash source = Hash::from_bytes(feed.job());
+  const std::optional<JobRecord> record = co_await fetch_record(quorum, source);
+  co_return !record || co_await is_going(source, record);
+}
+
+// A deletion that is announced from now on waits for the job's copies: see Note [Feeds]. An earlier one may
+// not have seen the job, and then only the copy, or the job's failure, tells.
+Task<> require_sources(Executor& executor, Quorum& quorum, Hash id, const JobRecord& job) {
+  std::optional<Outcome> end;
+  try {
+    const Time deadline = executor.now() + kCopyPatience;
+    for (const Feed& feed : job.feeds()) {
+      if (!co_await may_lose_source(quorum, job, feed)) continue;
+      while (!end && !co_await fetch_copy(quorum, id, feed)) {
+        if (executor.now() >= deadline) unavailable("a job that it reads is being deleted");
+        co_await executor.sleep(kCopyInterval);
+        const JobView seen = co_await read_job(quorum, id);
+        if (seen.deleted) co_return;
+        end = seen.outcome;
+      }
+    }
+  } catch (const StoreError& error) {
+    throw StoreError(StoreError::Kind::kUnknown, error.what());
+  }
+  if (end && end->kind() == Outcome::CLUSTER_FAILURE && end->error().starts_with(kDependencyMessage))
+    reject("job {} cannot run: {}", id.hex(), end->error());
 }
 
 }  // namespace
@@ -163,6 +206,7 @@ Task<JobRecord> SubmitService::create(const net::Identity& identity, const Commi
   JobRecord job = describe(identity, request, seen);
   seen.view.require_room();
   co_await shares_.require_room(job.user());
+  co_await clear_for_new_job(quorum_, ledger_.epoch(), job.user(), request, seen);
   const auto entry = making_.emplace(job.user(), id);
   const absl::Cleanup made = [&] { making_.erase(entry); };
   if (!identity.is_member()) co_await require_place(job.user());
@@ -266,6 +310,7 @@ Task<Reply> SubmitService::commit(const net::Identity& identity, const Commit& r
   reply.set_is_outdated(
       !has_same_data(job, request) ||
       (!request.origin().empty() && job.content() != content_of(job.user(), request).view()));
+  if (!reply.is_repeat() || !seen.outcome) co_await require_sources(rpc_.executor(), quorum_, id, job);
   if (request.is_origin_given() ? !has_asked_versions(job, request) : reply.is_outdated())
     refuse_other_work(id);
   if (reply.is_outdated()) co_await require_same_work(id, job, request);

@@ -31,6 +31,7 @@ class SubmitService {
                 DataService& data, const WallClock& clock)
       : rpc_(rpc),
         peers_(peers),
+        ledger_(ledger),
         merger_(merger),
         quorum_(quorum),
         decider_(decider),
@@ -65,6 +66,7 @@ class SubmitService {
 
   Rpc& rpc_;
   const Peers& peers_;
+  const Ledger& ledger_;
   const Merger& merger_;
   Quorum& quorum_;
   Decider decider_;

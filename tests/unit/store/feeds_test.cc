@@ -243,6 +243,37 @@ TEST(Feeds, PruningGoesPastASourceThatMustStayAndLeavesItAsItWas) {
     EXPECT_EQ(world.finish(stage), output_after(kLarge.output()));
 }
 
+TEST(Feeds, AStageThatADeletionOvertakesIsNotAcknowledged) {
+  FeedWorld world;
+  const Hash source = world.saved(kLarge);
+  const World::User submitter = world.connect_only_to(0);
+  const World::User deleter = world.connect_only_to(1);
+  // The stage has marked its source, and its proposal is slow to reach a majority.
+  std::vector<std::pair<net::Address, std::string>> delayed;
+  tap_requests(world, [&](const net::Address& to, const net::Message& message, const Request& request) {
+    if (!writes(request, 'R') || delayed.size() == kReplicas) return true;
+    delayed.emplace_back(to, message.bytes);
+    return false;
+  });
+  std::string exit;
+  world.spawn(submitter, [](Session& session, Submission submission, std::string& told) -> Task<> {
+    try {
+      co_await session.submit(std::move(submission), "");
+      told = "0";
+    } catch (const StoreError& error) {
+      told = fmt::format("{}: {}", error.exit_code(), error.what());
+    }
+  }(*submitter.session, fed(Toy().submission(), {source}), exit));
+  ASSERT_TRUE(world.network.run_until([&] { return delayed.size() == kReplicas; }, world.network.now() + 5s));
+  world.run(deleter, deleter.session->remove(source));
+  for (const auto& [to, bytes] : delayed)
+    world.network.transport(world.store.addresses()[0])
+        .send(net::Peer::any_at(to), net::Channel::kStore, bytes);
+  ASSERT_TRUE(world.network.run_until([&] { return !exit.empty(); }, world.network.now() + 1min));
+  EXPECT_THAT(exit,
+              testing::AllOf(testing::StartsWith("1: "), HasSubstr("was gone before it could be read")));
+}
+
 // Each client builds a chain, and deletes each link as soon as the next is acknowledged and it has ended.
 class PipelineChaos {
  public:
