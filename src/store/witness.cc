@@ -30,6 +30,7 @@ void Witness::on_acknowledged(const Hash& job, uint64_t epoch, const Reply& repl
   Testimony copy;
   copy.set_subject(bytes_of(job));
   copy.set_epoch(epoch);
+  copy.set_loss_alarm(reply.standing().loss_alarm());
   last_ = copy;
   if (reply.records().empty() || !std::ranges::all_of(reply.records(), is_key, &Record::key)) return;
   *copy.mutable_records() = reply.records();
@@ -58,8 +59,10 @@ Task<Reply> Witness::testify(Testimony testimony) {
     reply = failure_reply(error.kind(), error.what());
     reply.set_more(error.worth_retrying());
   }
+  if (!last_ || last_->subject() != job) co_return reply;
+  if (reply.has_standing()) last_->set_loss_alarm(reply.standing().loss_alarm());
   // Each loss is told once.
-  if (reply.results_may_be_lost() && last_ && last_->subject() == job) last_.reset();
+  if (reply.results_may_be_lost()) last_.reset();
   co_return reply;
 }
 

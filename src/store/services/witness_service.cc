@@ -61,6 +61,7 @@ Task<bool> WitnessService::is_on_all(std::string key) {
 
 Task<Reply> WitnessService::copy_of(Hash job) {
   Reply reply;
+  reply.mutable_standing()->set_loss_alarm(ledger_.note().loss_alarm());
   // There may be a million, and one that is lost runs again.
   if (is_row(job)) co_return reply;
   const bool is_outcome_on_all = co_await is_on_all(key_of(Kind::kOutcome, job));
@@ -100,9 +101,12 @@ Task<Reply> WitnessService::hear(const Testimony& testimony) {
   if (!testimony.records().empty() && has_later_job(view, testimony)) co_return reply;
   if (view.find(Kind::kOutcome, job) == nullptr && view.find(Kind::kOutcome, submission_of(job)) == nullptr) {
     view.require_certain();
-    loss_alarm_.raise();
+    // An alarm that came after the outcome has told of its loss, and may have been accepted since.
+    if (!testimony.has_loss_alarm() || view.loss_alarm() < next_alarm(testimony.loss_alarm()))
+      loss_alarm_.raise();
     reply.set_results_may_be_lost(true);
   }
+  reply.mutable_standing()->set_loss_alarm(std::max(view.loss_alarm(), ledger_.note().loss_alarm()));
   View parts;
   if (!bulky.empty()) parts = co_await quorum_.read_summaries({bulky.begin(), bulky.end()});
   reply.set_more(!bulky.empty() && view.has_full_disk());

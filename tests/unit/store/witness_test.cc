@@ -144,6 +144,19 @@ TEST_F(Witnesses, ANodeThatHadStoppedTellsThatTwoFoldersHaveGoneBack) {
   EXPECT_TRUE(world.store.replica(2).counters().results_may_be_lost);
 }
 
+TEST_F(Witnesses, ACopyThatComesBackLateDoesNotUndoTheAcceptanceOfItsLoss) {
+  send_third_away();
+  const Hash job = save();
+  world.network.run_for(1s);
+  stop_node(0);
+  lose_both_disks();
+  ASSERT_TRUE(world.store.replica(2).counters().results_may_be_lost);
+  world.accept_loss();
+  start_node(0);
+  EXPECT_EQ(world.result(job), Toy().output());
+  EXPECT_FALSE(world.store.replica(2).counters().results_may_be_lost);
+}
+
 TEST_F(Witnesses, ACopyOutlastsTwoEmptyFoldersThatServeBeforeTheThirdReturns) {
   send_third_away();
   const Hash job = save();
