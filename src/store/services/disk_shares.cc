@@ -92,6 +92,15 @@ Task<std::optional<Outcome>> DiskShares::excess_over_quota(Hash job, uint64_t mo
   });
 }
 
+bool DiskShares::has_room_for_timeline(const Hash& job, uint64_t bytes) {
+  read_page();
+  const Account* owner = owner_of(job);
+  if (owner == nullptr) return true;
+  const uint64_t most_bytes =
+      std::max(owner->second.all_bytes() + bytes, 2 * (owner->second.timeline_bytes + bytes));
+  return !excess(owner->first, most_bytes, 0, merger_.free_bytes(UINT64_MAX));
+}
+
 void DiskShares::check_user(const std::string& user, uint64_t more_bytes) const {
   if (user.empty()) return;
   const auto found = users_.find(user);

@@ -6,6 +6,7 @@
 // fail a job:
 //
 //     kept       their jobs, pushes and data, with deleted data of theirs that their own jobs have
+//     timelines  which nobody has asked for, and which are dropped where room is short
 //     loose      their uploads that no job or name has
 //     borrowed   others' deleted data that their jobs have
 //
@@ -41,6 +42,9 @@ class DiskShares {
   // too. `more_bytes` are about to be stored.
   Task<std::optional<Outcome>> excess_over_quota(Hash job, uint64_t more_bytes);
 
+  // Timelines take at most half of what their user may keep.
+  bool has_room_for_timeline(const Hash& job, uint64_t bytes);
+
   // Has the log read soon.
   void on_stored() { resting_.set(true); }
   [[nodiscard]] std::map<std::string, uint64_t> bytes_by_user() const;
@@ -48,15 +52,19 @@ class DiskShares {
  private:
   struct Charges {
     uint64_t kept_bytes = 0;
+    uint64_t timeline_bytes = 0;
     uint64_t loose_bytes = 0;
     uint64_t borrowed_bytes = 0;
-    [[nodiscard]] uint64_t all_bytes() const { return kept_bytes + loose_bytes + borrowed_bytes; }
+    [[nodiscard]] uint64_t all_bytes() const {
+      return kept_bytes + timeline_bytes + loose_bytes + borrowed_bytes;
+    }
   };
   using Account = std::pair<const std::string, Charges>;
   // Records may come before the one that names their owner.
   struct Folder {
     Account* owner = nullptr;
     uint64_t bytes = 0;
+    uint64_t timeline_bytes = 0;  // Of those.
     // What is counted for each record without a suffix, since another may replace it.
     std::vector<std::pair<Kind, uint32_t>> replaceable;
     std::vector<Hash> uploads;  // A job's input and data.
@@ -90,7 +98,7 @@ class DiskShares {
   // Every change of a folder goes through this, so that the charges are always the sums over the folders.
   template <typename Change>
   void change(Folder& folder, const Change& change);
-  void charge(const Folder& folder, uint64_t bytes);
+  void charge(const Folder& folder, int sign);
   Account* account_of(const std::string& user);
   std::string owner_named_by(const Record& summary);
 

@@ -45,9 +45,11 @@ bool DiskShares::read_page() {
   return page.size() == kPageRecords;
 }
 
-// The sums wrap, so the negation of a size takes it off.
-void DiskShares::charge(const Folder& folder, uint64_t bytes) {
+// The sums wrap, so a sign of -1 takes the folder off.
+void DiskShares::charge(const Folder& folder, int sign) {
   if (folder.owner == nullptr) return;
+  folder.owner->second.timeline_bytes += sign * folder.timeline_bytes;
+  const uint64_t bytes = sign * (folder.bytes - folder.timeline_bytes);
   const bool is_for_holders = folder.is_upload && !folder.is_named;
   if (!is_for_holders) {
     folder.owner->second.kept_bytes += bytes;
@@ -62,16 +64,16 @@ void DiskShares::charge(const Folder& folder, uint64_t bytes) {
 
 template <typename Change>
 void DiskShares::change(Folder& folder, const Change& change) {
-  charge(folder, -folder.bytes);
+  charge(folder, -1);
   change(folder);
-  charge(folder, folder.bytes);
+  charge(folder, 1);
 }
 
 void DiskShares::forget(const Hash& id) {
   const auto entry = folders_.extract(id);
   if (entry.empty()) return;
   const Folder& gone = entry.mapped();
-  charge(gone, -gone.bytes);
+  charge(gone, -1);
   for (const Hash& upload : gone.uploads) {
     const auto found = folders_.find(upload);
     if (found == folders_.end() || !found->second.holders.contains(gone.owner)) continue;
@@ -125,12 +127,14 @@ void DiskShares::count(const Record& summary) {
   change(folders_[id], [&](Folder& folder) {
     folder.owner = owner;
     if (kind == Kind::kUpload) folder.is_upload = true;
-    const uint64_t bytes = summary.value_bytes() + kRecordOverheadBytes;
+    uint64_t bytes = summary.value_bytes() + kRecordOverheadBytes;
+    if (summary.key() == key_of(kind, id)) {
+      auto counted = std::ranges::find(folder.replaceable, kind, &std::pair<Kind, uint32_t>::first);
+      if (counted == folder.replaceable.end()) counted = folder.replaceable.emplace(counted, kind, 0);
+      bytes -= std::exchange(counted->second, bytes);
+    }
     folder.bytes += bytes;
-    if (summary.key() != key_of(kind, id)) return;
-    auto counted = std::ranges::find(folder.replaceable, kind, &std::pair<Kind, uint32_t>::first);
-    if (counted == folder.replaceable.end()) counted = folder.replaceable.emplace(counted, kind, 0);
-    folder.bytes -= std::exchange(counted->second, bytes);
+    if (kind == Kind::kTrace) folder.timeline_bytes += bytes;
   });
 }
 

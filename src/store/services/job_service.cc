@@ -238,9 +238,9 @@ Task<> JobService::put_remains(const Attempt& remains) {
   std::vector<Record> records;
   if (const Manifest& output = remains.output(); output.size_bytes() > 0)
     records = preview_records(key_of(Kind::kPreview, id), output);
-  if (!remains.trace().empty())
+  if (!remains.trace().empty() && shares_.has_room_for_timeline(id, remains.trace().size()))
     records.push_back(make_record(key_of(Kind::kTrace, id), remains.attempt(), remains.trace()));
-  return quorum_.write(std::move(records));
+  if (!records.empty()) co_await quorum_.write(std::move(records));
 }
 
 Task<Reply> JobService::result_chunk(const net::Identity& identity, const GetChunk& request) {

@@ -115,6 +115,21 @@ TEST_F(Charges, SoDoesItAgainstItsOwner) {
   EXPECT_EQ(put(ada, "table", 2 * kChunkBytes), "0");
 }
 
+TEST_F(Charges, TimelinesFailNoJobAndLeaveHalfOfTheQuota) {
+  set_quota("ada", 1'000'000);
+  const Hash sweep = submit(ada, ToySweep{.rows = 20, .run_ms = 2000}.submission());
+  for (uint32_t row = 1; row <= 20; ++row) {
+    Request request;
+    request.mutable_put_remains()->set_job(bytes_of(row_id(sweep, row)));
+    request.mutable_put_remains()->set_trace(std::string(90'000, ' '));
+    ask(world, request);
+    world.network.run_for(10ms);
+  }
+  EXPECT_EQ(world.wait(sweep).error(), "");
+  EXPECT_EQ(world.count(Kind::kTrace), 5);
+  EXPECT_EQ(world.wait(world.submit({.output_bytes = 900'000}, ada)).error(), "");
+}
+
 TEST_F(Charges, ADatabaseThatWasSetAsideFailsNoJob) {
   ASSERT_EQ(put(ada, "table", kReserveBytes + 4 * kChunkBytes), "0");
   const Hash sweep = submit(ada, ToySweep{.rows = 3, .run_ms = 2000}.submission());
