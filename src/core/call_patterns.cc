@@ -135,6 +135,7 @@ class Specialiser {
       if (found.size() > kMostCopies) continue;
       for (const Pattern& pattern : found) {
         Var* function = program_.new_part(var, "~");
+        function->result = var->result;
         group.push_back({function, copy_for(pattern, value)});
         copies_[var].push_back({pattern, function});
       }
