@@ -215,7 +215,7 @@ Notation notation_of(const Entity& constructor) {
   return notation;
 }
 
-std::string quoted(const std::string& text) {
+std::string literal(const std::string& text) {
   return '"' + absl::StrReplaceAll(text, {{"\\", "\\\\"}}) + '"';
 }
 
@@ -224,10 +224,10 @@ std::string derive_show(const Entity& type) {
   for (const Entity* constructor : type.members) {
     const Notation notation = notation_of(*constructor);
     const auto link = [&](size_t i) {
-      return Link{format("showString {} . showsPrec {} a{} . ", quoted(notation.texts[i]),
+      return Link{format("showString {} . showsPrec {} a{} . ", literal(notation.texts[i]),
                          notation.field_precedence, i)};
     };
-    std::string shown = chain(arity(*constructor), link, "showString " + quoted(notation.texts.back()));
+    std::string shown = chain(arity(*constructor), link, "showString " + literal(notation.texts.back()));
     if (notation.precedence <= kApplicationPrecedence) {
       shown = format("showParen (d > {}) ({})", notation.precedence, shown);
     }
@@ -243,7 +243,7 @@ std::string lexemes_of(std::string_view text, bool splits_hash = true) {
   while (!text.empty()) {
     std::string lexeme(text.substr(0, std::max<size_t>(text.find_first_of(kSpecial), 1)));
     if (splits_hash && lexeme.ends_with('#') && !is_operator(lexeme)) lexeme.pop_back();
-    if (lexeme != " ") list += quoted(lexeme) + " : ";
+    if (lexeme != " ") list += literal(lexeme) + " : ";
     text.remove_prefix(lexeme.size());
   }
   return format("({}[])", list);

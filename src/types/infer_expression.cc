@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "syntax/expand.h"
 #include "types/inference.h"
+#include "types/kind_guard.h"
 #include "types/printer.h"
 
 namespace lazuli::types {
@@ -86,6 +87,12 @@ void Inference::want(Predicate predicate, const Expr& use) {
 Type* Inference::instantiate(const Scheme& scheme, const Expr& use) {
   // A node with two parents would be passed its dictionaries twice.
   LAZULI_CHECK(!out_.arguments.contains(&use));
+  if (!use.type_arguments.empty() && has_unlisted_kind_variable(*use.entity)) {
+    syntax::unsupported(
+        use.position,
+        "a type argument for a name whose type has a kind variable; use a type annotation, or list "
+        "that variable after `forall`");
+  }
   size_t next = 0;
   const auto choose = [&](Name /*variable*/) {
     return next++ < use.type_arguments.size() ? type_argument(*use.type_arguments[next - 1]) : fresh();

@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 
 #include <algorithm>
+#include <array>
 
 #include "types/type.h"
 
@@ -51,6 +52,17 @@ bool is_left_open(Type* sort) {
   return spine.head->kind == Type::Kind::Unknown || std::ranges::any_of(spine.arguments, is_left_open);
 }
 
+// Of an argument, or of what the head gives once it has all its parameters.
+Type* sort_at(const Type& head, size_t place) {
+  const size_t parameters = head.constructor->declaration->parameters.size();
+  Type* sort = head.sort;
+  for (size_t i = 0; sort != nullptr && i <= place && i < parameters; ++i) {
+    const std::vector<Type*> sides = spine_of(sort).arguments;
+    sort = sides.size() == 2 ? sides[i == place ? 0 : 1] : nullptr;
+  }
+  return sort;
+}
+
 bool is_promoted(const Entity* head) { return head != nullptr && head->kind == Entity::Kind::Constructor; }
 bool has_several_kinds(const Entity* head) {
   return is_promoted(head) && !head->parent->declaration->parameters.empty();
@@ -61,21 +73,19 @@ bool is_open(const Type& head, size_t place) {
   const Entity* const entity = head.constructor;
   if (entity == nullptr) return head.kind != Type::Kind::Forall;
   if (entity->module->file->is_library()) {
-    const std::string_view name = entity->name.text();
-    return name == "Proxy" || name == "Typeable" || name == ":~:" || name == "~" || name == "Coercible" ||
-           (name == "Const" && place == 1);
+    constexpr std::array kPolymorphic{"Proxy", "Typeable", ":~:",       "~",       "Coercible",
+                                      "Const", "Constant", "Compose",   "Product", "Sum",
+                                      "Ap",    "Alt",      "Backwards", "Reverse"};
+    if (std::ranges::count(kPolymorphic, entity->name.text()) == 0) return false;
+    return entity->declaration == nullptr || entity->name.text() == ":~:" ||
+           is_left_open(sort_at(head, place));
   }
   if (!entity->module->extensions.has(Extension::PolyKinds)) return false;
   const syntax::TypeDecl& decl = *entity->declaration;
   const bool is_result = place >= decl.written_kinds.size();
   if (const TypeExpr* written = is_result ? decl.written_result_kind : decl.written_kinds[place])
     return has_variable(written);
-  Type* sort = head.sort;
-  for (size_t i = 0; sort != nullptr && i <= place; ++i) {
-    const std::vector<Type*> sides = spine_of(sort).arguments;
-    if (sides.size() == 2) sort = sides[i == place && !is_result ? 0 : 1];
-  }
-  return is_left_open(sort);
+  return is_left_open(sort_at(head, place));
 }
 
 // How a clause uses one of its variables.
@@ -130,7 +140,34 @@ bool has_free_result_kind(const syntax::TypeDecl& family) {
   return has_variable(family.written_result_kind) && std::ranges::none_of(family.written_kinds, has_variable);
 }
 
+bool writes_kind_variable(const syntax::QualifiedType& written);
+
+bool writes_kind_variable(const TypeExpr* type) {
+  return type != nullptr &&
+         (has_variable(type->written_kind) ||
+          (type->qualified != nullptr && writes_kind_variable(*type->qualified)) ||
+          std::ranges::any_of(type->items, [](const TypeExpr* part) { return writes_kind_variable(part); }));
+}
+
+bool writes_kind_variable(const syntax::QualifiedType& written) {
+  return writes_kind_variable(written.type) || std::ranges::any_of(written.context, [](const TypeExpr* part) {
+           return writes_kind_variable(part);
+         });
+}
+
 }  // namespace
+
+bool has_unlisted_kind_variable(const Entity& entity) {
+  if (entity.signature != nullptr && !entity.signature->has_forall && writes_kind_variable(*entity.signature))
+    return true;
+  const syntax::ConstructorDecl* const constructor = entity.constructor;
+  if (constructor != nullptr && constructor->result != nullptr) {
+    const auto writes_one = [](const syntax::FieldDecl& field) { return writes_kind_variable(field.type); };
+    return writes_kind_variable(constructor->result) || std::ranges::any_of(constructor->fields, writes_one);
+  }
+  return entity.parent != nullptr &&
+         std::ranges::any_of(entity.parent->declaration->written_kinds, has_variable);
+}
 
 KindGuard::KindGuard(const Clause& clause, const syntax::ModuleSet& modules) : modules_(&modules) {
   const Spine pattern = spine_of(clause.pattern);

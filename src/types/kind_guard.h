@@ -25,6 +25,10 @@ namespace lazuli::types {
 
 struct Type;
 
+// Whether the type of a value has a kind variable that no `forall` lists. To GHC that takes a type argument
+// too.
+bool has_unlisted_kind_variable(const syntax::Entity& entity);
+
 class KindGuard {
  public:
   enum class Fit : uint8_t { Doubtful, Undecided, Sure };  // Undecided waits for an Unknown.

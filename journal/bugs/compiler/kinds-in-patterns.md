@@ -9,7 +9,7 @@ Case: types-1. Found by the tester of types and kernels, a model.
 **Fix.** One rule replaces both guards (`types/kind_guard.h`). Where another equation or instance would apply instead, each variable that only open places hold must be known to have the kind of what it matched. Otherwise the choice waits, or is refused.
 Refusing every overlap under `PolyKinds` was rejected, since it would take `Same a a` and `Has x (x ': xs)`. Real kind polymorphism would be a new feature.
 
-The rule knows only shapes and lone names, so it has gaps, none of which a test has shown: a kind that one polymorphic family's signature imposes through another's result, two promoted kinds of one name, and library types other than `Proxy`, `Const` and `:~:` at a kind that no signature could write here.
+The rule knows only shapes and lone names, so it has gaps, none of which a test has shown: a kind that one polymorphic family's signature imposes through another's result, two promoted kinds of one name, and a monad transformer at a kind that no signature could write here. A probe found a fourth, `Compose` of a `Proxy`, which is closed.
 
 **Tests.** The first fifteen cases of `tests/programs/verdicts/choices.txt`. One case in `families.txt` is refused as before, with the new message.
 
