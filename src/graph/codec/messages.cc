@@ -75,12 +75,16 @@ void Probe::write(Links& links, PeerId to) const {
   out.varint(marked_try);
   out.varint(hops);
   out.varint(next_mark);
+  out.varint(interval_ms);
+  out.varint(rank);
   write_flags(out,
               {passed_task, passed_repair, passed_shortcut, ends_shortcut, passed_attempt, ends_attempt});
 }
 
 Probe Probe::read(ByteReader& in, Links& links, PeerId from) {
-  Probe probe{in.varint(), links.read_peer(in, from), in.varint(), in.varint(), in.varint(), in.varint()};
+  Probe probe{
+      in.varint(), links.read_peer(in, from), in.varint(), in.varint(), in.varint(), in.varint(), in.varint(),
+      in.varint()};
   read_flags(in, {&probe.passed_task, &probe.passed_repair, &probe.passed_shortcut, &probe.ends_shortcut,
                   &probe.passed_attempt, &probe.ends_attempt});
   return probe;

@@ -56,6 +56,8 @@ struct Probe {
   uint64_t marked_try = 0;  // Placeholder::requests, since one id serves every try.
   uint64_t hops = 0;
   uint64_t next_mark = 0;
+  uint64_t interval_ms = 0;  // Of the request that sent it. With 0, it gives way to no other.
+  uint64_t rank = 0;         // Random.
   bool passed_task = false;  // These four are since the mark.
   bool passed_attempt = false;
   bool passed_repair = false;

@@ -31,7 +31,7 @@
 namespace lazuli::graph {
 
 // The first byte of every message.
-inline constexpr uint8_t kWireVersion = 13;
+inline constexpr uint8_t kWireVersion = 14;
 
 // A message is a series of items, each of which starts with one of these.
 enum class Item : uint8_t {

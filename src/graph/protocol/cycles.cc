@@ -16,7 +16,10 @@ constexpr Duration kLongestInterval = 2s;
 }  // namespace
 
 Time Cycles::step(Time now) {
-  for (const Id request : fetcher_.take_demanded()) timers_.push({now + kFirstProbe, kFirstProbe, request});
+  for (const Id request : fetcher_.take_demanded()) {
+    timers_.push({now + kFirstProbe, kFirstProbe, request});
+    passages_[request] = {};
+  }
   for (const Id request : fetcher_.take_repairs()) {
     const Placeholder* record = tables_.placeholders.find(request);
     if (record == nullptr) continue;
@@ -32,13 +35,28 @@ Time Cycles::step(Time now) {
                           : record->is_demanded());
     if (is_waiting && timer.at > now) return timer.at;
     timers_.pop();
+    if (!is_waiting && !timer.repair_try) passages_.erase(timer.request);
     if (!is_waiting) continue;
-    if (record->is_asked()) pass_on(*record, {});
+    if (record->is_asked()) send_probe(*record, timer, now);
     timer.interval = std::min(2 * timer.interval, kLongestInterval);
     timer.at = now + timer.interval;
     if (!timer.is_extra || timer.interval < kLongestInterval) timers_.push(timer);
   }
   return kNever;
+}
+
+void Cycles::send_probe(Placeholder& record, const Timer& timer, Time now) {
+  constexpr uint64_t kRanks = 1 << 21;
+  const auto last = passages_.find(timer.request);
+  if (timer.repair_try || timer.is_extra || last == passages_.end()) return pass_on(record, {});
+  if (last->second.at != Time{} && now - last->second.at < timer.interval) return;
+  pass_on(record, {.interval_ms = static_cast<uint64_t>(timer.interval / 1ms), .rank = random_() % kRanks});
+}
+
+bool Cycles::gives_way(const Placeholder& record, const Probe& probe) const {
+  const auto last = passages_.find(Placeholders::id(record));
+  return last != passages_.end() && probe.rank < last->second.rank &&
+         static_cast<uint64_t>((tables_.host.now() - last->second.at) / 1ms) < probe.interval_ms / 2;
 }
 
 void Cycles::on_probe(PeerId from, Probe probe) {
@@ -53,7 +71,7 @@ void Cycles::on_probe(PeerId from, Probe probe) {
   if (probe.marked == kSelf && probe.marked_request == Placeholders::id(*record) &&
       probe.marked_try == record->request.count)
     return end_cycle(*record, probe);
-  pass_on(*record, probe);
+  if (!gives_way(*record, probe)) pass_on(*record, probe);
 }
 
 std::string Cycles::standstill(std::optional<machine::TaskId> root) {
@@ -88,11 +106,15 @@ void Cycles::pass_on(Placeholder& record, Probe probe) {
              .marked_try = record.request.count,
              .hops = probe.hops,
              .next_mark = 2 * probe.hops,
+             .interval_ms = probe.interval_ms,
+             .rank = probe.rank,
              .ends_shortcut = probe.ends_shortcut,
              .ends_attempt = probe.ends_attempt};
   }
   probe.passed_repair = probe.passed_repair || record.is_detour();
   probe.passed_shortcut = probe.passed_shortcut || record.takes_shortcut();
+  if (const auto last = passages_.find(probe.request); last != passages_.end() && probe.interval_ms > 0)
+    last->second = {tables_.host.now(), probe.rank};
   probe.write(tables_.links, record.request.peer);
 }
 
@@ -105,6 +127,7 @@ void Cycles::end_cycle(Placeholder& record, const Probe& probe) {
         record, machine::make_failure(tables_.heap, machine::Reason::Loop, machine::kLoopMessage));
   }
   Probe onward = probe;
+  onward.interval_ms = 0;
   if (std::exchange(onward.passed_shortcut, false)) {
     onward.ends_shortcut = true;
   } else if (record.is_detour() || !probe.passed_repair) {

@@ -5,6 +5,10 @@
 // a demanded request that stays open sends a probe along it. The probe marks the request that it passes after
 // 1, 2, 4... hops, and has found a cycle when it meets its mark again.
 //
+// One probe serves a whole chain. So a demanded request sends none if another has passed it since its last
+// turn. If many send theirs together, each has a random rank, and ends where one of a higher rank has just
+// passed. A chain of n requests thus carries n probes in each interval, and n log n at worst.
+//
 // A task's wait means "this value needs that one", and a request means "this value is that one". A cycle of
 // those with a task in it is a value that needs itself, whenever each part was seen: <<loop>>. A repair's
 // wait means neither, so a cycle through one only shows that some route in it is useless. One repair gives
@@ -15,8 +19,11 @@
 // again with no attempt in it.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 #include <queue>
+#include <random>
 #include <string>
 #include <vector>
 
@@ -59,6 +66,14 @@ class Cycles final : public Component {
     }
   };
 
+  // The last probe that has gone on from a demanded request.
+  struct Passage {
+    Time at{};
+    uint64_t rank = 0;
+  };
+
+  void send_probe(Placeholder& record, const Timer& timer, Time now);
+  [[nodiscard]] bool gives_way(const Placeholder& record, const Probe& probe) const;
   // The open request by which a chain of waits leaves this node, or null.
   Placeholder* request_at(PeerId asker, Id request, const WaitsEnd& end);
   void end_attempt(machine::TaskId attempt, const Placeholder& record);
@@ -69,6 +84,8 @@ class Cycles final : public Component {
   Fetcher& fetcher_;
   Demands& demands_;
   std::priority_queue<Timer> timers_;
+  absl::flat_hash_map<Id, Passage> passages_;  // Of the requests that have a timer for being demanded.
+  std::minstd_rand random_{tables_.links.peer(kSelf).incarnation.low};
   Standstill standstill_{tables_};
 };
 

@@ -2,7 +2,7 @@
 // thread-safe.
 //
 // Note [Standstills]
-// Whatever `main` waits for is demanded, and a demanded request that stays open is probed every 2 s at most
+// Whatever `main` waits for is demanded, and a demanded request that stays open is probed every 4 s at most
 // (see Note [Cycles of waits]). So the node on which the chain of waits ends hears of it again and again. If
 // that node runs no task meanwhile, then the whole job waits for whatever is at that end, and the node says
 // what it is. It only reports: a wake-up that was lost is a defect, which a timeout would hide.
