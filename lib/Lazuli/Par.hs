@@ -14,6 +14,7 @@ module Lazuli.Par (Par, IVar, runPar, fork, new, newFull_, get, put_, spawn_) wh
 import Control.DeepSeq (NFData (..), rwhnf)
 import Control.Monad (ap, liftM)
 import Control.Parallel (par, pseq)
+import qualified Data.IntMap as IntMap
 import Data.STRef
 import Lazuli.Prim (constructorIndex)
 import Lazuli.ST
@@ -36,8 +37,8 @@ instance Eq Owner where
 
 data IVar a
   = Variable !Owner !(STRef RealWorld (Contents a))
-  | -- | Of a task that 'alone' has spawned, and is known by its place among those. Nothing if it needs the loop.
-    Future !Owner [Int] (Maybe a)
+  | -- | Of a task that 'alone' has spawned, and is known by its place among those.
+    Future !Owner [Int] (Outcome a)
 
 -- | The latest of the tasks that wait comes first.
 data Contents a = Full a | Empty [a -> Trace ()]
@@ -83,20 +84,23 @@ put_ v x = Par (\rest -> x `pseq` v `pseq` Put v x (rest ()))
 spawn_ :: Par a -> Par (IVar a)
 spawn_ task = Par (Spawn task)
 
--- | The task's result, once all that it has spawned have ended. Nothing if any has another effect.
-alone :: Owner -> [Int] -> Par a -> Maybe a
-alone owner place task = go (0 :: Int) [] (before task Done)
-  where
-    go !count children trace = case trace of
-      Spawn child rest ->
-        let result = alone owner (count : place) child
-         in result `par` go (count + 1) (Child result : children) (rest (Future owner (count : place) result))
-      Get (Future other _ result) rest | other == owner -> result >>= \x -> go count children (rest x)
-      Done x | x `pseq` all hasEnded (reverse children) -> Just x
-      _ -> Nothing
-    hasEnded (Child result) = not (null result)
+-- | Whether a task and all that it has spawned have ended, with no other effect. Only then is there a result.
+data Outcome a = Outcome {hasEnded :: Bool, _result :: a}
 
-data Child = forall a. Child (Maybe a)
+-- It notes only whether each child that it has not read has ended. The collector takes that out of the child's outcome.
+alone :: Owner -> [Int] -> Par a -> Outcome a
+{-# NOINLINE alone #-}
+alone owner place task = go 0 IntMap.empty (before task Done)
+  where
+    go !count !unread trace = case trace of
+      Spawn child rest ->
+        let outcome = alone owner (count : place) child
+            future = Future owner (count : place) outcome
+         in outcome `par` go (count + 1) (IntMap.insert count (hasEnded outcome) unread) (rest future)
+      Get (Future other (number : parent) outcome) rest | other == owner, Outcome True x <- outcome ->
+        go count (if parent == place then IntMap.delete number unread else unread) (rest x)
+      Done x | x `pseq` and unread -> Outcome True x
+      _ -> Outcome False (error "runPar: a task needs the loop")
 
 -- | The tasks that are ready, latest first, and how many wait for an IVar.
 --
@@ -139,9 +143,11 @@ rounds owner agenda = case agenda of
         ref@(STRef number _) <- newSTRef (Empty [])
         let v = Variable owner ref
             finish x = before (put_ v x) Done
-            whole = maybe (before child finish) finish (alone owner [number] child)
+            whole = case alone owner [number] child of
+              Outcome True x -> finish x
+              _ -> before child finish
         turns (Task isParent (Fork whole (rest v)) : later) left
-      Get (Future other _ (Just x)) rest | other == owner -> resume (rest x) left
+      Get (Future other _ (Outcome True x)) rest | other == owner -> resume (rest x) left
       Get (Variable other ref) rest | other == owner -> readSTRef ref >>= \contents -> case contents of
         Full x -> resume (rest x) left
         Empty tasks -> writeSTRef ref (Empty (rest : tasks)) >> turns later left {waiting = waiting left + 1}
