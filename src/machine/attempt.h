@@ -7,6 +7,10 @@
 // out, or it waits for its own attempter. The search goes on without that node, and evaluates it with no
 // attempt only once it has proved that the answer depends on it.
 //
+// Attempts nest, to any depth. One that is overdue leaves those inside it as they are. Giving one up and
+// taking it up again takes time in proportion to the chain of waits below it. So the deeper an attempt is,
+// the longer it may wait, and a chain of n attempts has only about log n timeouts in the time of one.
+//
 // A runner that knows nothing of this just runs the first task again, and its attempt is then overdue.
 //
 // Note [Searching in order]
@@ -15,6 +19,8 @@
 // nothing. It is repeated, and each search then takes its nodes in the order of the definition, with no
 // attempt. That touches no loser. It comes last, because it keeps every open node and uses one thread.
 #pragma once
+
+#include <algorithm>
 
 #include "base/time.h"
 #include "machine/evaluator.h"
@@ -26,6 +32,15 @@ inline constexpr Value kAttemptFailed = Value::small_word(-1);
 inline constexpr Value kAttemptOverdue = Value::small_word(-2);
 inline constexpr Value kAttemptStuck = Value::small_word(-3);
 inline constexpr Value kAttemptFull = Value::small_word(-4);  // Stuck for memory.
+// Stuck in a cycle that has no other attempt, so it cannot end before its attempter's search does.
+inline constexpr Value kAttemptKnotted = Value::small_word(-5);
+
+// For how long an attempt may wait for other tasks. The outermost has a depth of 1.
+inline Duration longest_wait(Duration patience, size_t depth) {
+  constexpr Duration kEnough = 24h;
+  return patience *
+         std::min<int64_t>(static_cast<int64_t>(depth), 1 + kEnough / std::max<Duration>(patience, 1us));
+}
 
 // A lost value is not the program's to judge: it meets that failure when it demands the goal.
 inline Value verdict(const Outcome& end, Duration ran) {

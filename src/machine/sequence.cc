@@ -1,54 +1,121 @@
 #include "machine/sequence.h"
 
 #include <algorithm>
+#include <ranges>
 
+#include "base/error.h"
 #include "machine/attempt.h"
 #include "machine/eviction.h"
 
 namespace lazuli::machine {
 
+std::optional<Sequence::Link> Sequence::link_after(TaskId id) const {
+  if (const auto attempt = attempt_of_.find(id); attempt != attempt_of_.end())
+    return Link{.task = attempt->second, .is_attempt = true};
+  const std::optional<Value> awaited = machine_.awaited(id);
+  if (!awaited || awaited->is_evaluated() || !awaited->header().is_blackhole()) return std::nullopt;
+  return Link{.task = awaited->header().task()};
+}
+
+void Sequence::extend(Link link) {
+  link.joined_at = worked_;
+  if (!chain_.empty()) {
+    link.depth = chain_.back().depth;
+    link.first_due = chain_.back().first_due;
+  }
+  if (link.is_attempt) {
+    const Attempt& attempt = attempts_.at(link.task);
+    link.first_due =
+        std::min(link.first_due, worked_ + longest_wait(attempt.patience, ++link.depth) - attempt.ran);
+  }
+  places_.emplace(link.task, chain_.size());
+  chain_.push_back(link);
+}
+
+void Sequence::cut(size_t length) {
+  for (; chain_.size() > length; chain_.pop_back()) {
+    const Link& link = chain_.back();
+    if (link.is_attempt) attempts_.at(link.task).ran += worked_ - link.joined_at;
+    places_.erase(link.task);
+  }
+}
+
+void Sequence::conclude(TaskId task, Value verdict) {
+  if (const auto place = places_.find(task); place != places_.end() && chain_[place->second].is_attempt)
+    cut(place->second);
+  const TaskId waiter = attempts_.extract(task).mapped().waiter;
+  attempt_of_.erase(waiter);
+  machine_.give_verdict(waiter, verdict);
+}
+
+void Sequence::give_up_overdue() {
+  const auto due =
+      std::ranges::partition_point(chain_, [&](const Link& link) { return link.first_due >= worked_; });
+  if (due != chain_.end()) return conclude(due->task, kAttemptOverdue);
+  const Link& last = chain_.back();
+  if (!has_yielded_ || !last.is_attempt) return;
+  if (const Attempt& attempt = attempts_.at(last.task);
+      attempt.ran + worked_ - last.joined_at > attempt.patience)
+    conclude(last.task, kAttemptOverdue);
+}
+
 TaskId Sequence::choose() {
-  if (!attempts_.empty()) {
-    const auto is_overdue = [time = now()](const Attempt& one) { return time - one.start > one.patience; };
-    attempts_.erase(std::ranges::find_if(attempts_, is_overdue), attempts_.end());
+  if (chain_.empty()) extend({.task = root_});
+  // Only the last task has run, so only the wait for that can be over.
+  if (chain_.size() > 1 && !link_after(chain_[chain_.size() - 2].task)) {
+    cut(chain_.size() - 1);
+    has_yielded_ = false;
   }
-  TaskId id = attempts_.empty() ? root_ : attempts_.back().task;
-  // It may be blocked by an attempt that was overdue, or even by a task that waits for it.
-  while (const std::optional<Value> awaited = machine_.awaited(id)) {
-    if (awaited->is_evaluated() || !awaited->header().is_blackhole()) break;
-    id = awaited->header().task();
+  give_up_overdue();
+  while (const std::optional<Link> next = link_after(chain_.back().task)) {
+    const auto place = places_.find(next->task);
+    if (place == places_.end()) {
+      extend(*next);
+      continue;
+    }
+    // The machine has failed any cycle without an attempt. The innermost one gives way, as on a node.
+    const auto cycle = chain_ | std::views::drop(place->second + 1) | std::views::reverse;
+    const auto stuck = std::ranges::find_if(cycle, &Link::is_attempt);
+    LAZULI_CHECK_JOB(next->is_attempt || stuck != cycle.end());
+    const bool is_knotted =
+        std::ranges::count(cycle, true, &Link::is_attempt) + (next->is_attempt ? 1 : 0) == 1;
+    conclude(next->is_attempt ? next->task : stuck->task, is_knotted ? kAttemptKnotted : kAttemptStuck);
   }
-  const auto stuck = std::ranges::find(attempts_, id, &Attempt::waiter);
-  if (stuck != attempts_.end()) machine_.give_verdict(id, kAttemptStuck);
-  attempts_.erase(stuck, attempts_.end());
-  return id;
+  return chain_.back().task;
 }
 
 Outcome Sequence::run() {
   machine_.safe_point();
+  forget_abandoned();
   const TaskId id = choose();
+  const Time start = attempts_.empty() ? Time{} : now();
   const Outcome outcome = machine_.run_slice(id);
+  if (!attempts_.empty()) worked_ += now() - start;
+  has_yielded_ = outcome.kind == Outcome::Kind::Yielded;
   forget_abandoned();
   if (outcome.kind == Outcome::Kind::Attempting) {
-    attempts_.push_back({id, machine_.spawn(outcome.value), now(), machine_.task(id).patience});
-    machine_.set_weak(attempts_.back().task, true);
-    others_.insert(attempts_.back().task);
+    const TaskId task = machine_.spawn(outcome.value);
+    machine_.set_weak(task, true);
+    others_.insert(task);
+    attempts_.emplace(task, Attempt{id, machine_.task(id).patience});
+    attempt_of_.emplace(id, task);
   }
   if (id == root_ || (outcome.kind != Outcome::Kind::Finished && outcome.kind != Outcome::Kind::Failed))
     return outcome;
-  on_ended(id, outcome);
+  forget(id, outcome);
   return {};
 }
 
 void Sequence::forget_abandoned() {
-  for (const TaskId id : machine_.take_abandoned()) others_.erase(id);
+  for (const TaskId id : machine_.take_abandoned()) forget(id, std::nullopt);
 }
 
-void Sequence::on_ended(TaskId id, const Outcome& outcome) {
+void Sequence::forget(TaskId id, const std::optional<Outcome>& outcome) {
   others_.erase(id);
-  const auto ended = std::ranges::find(attempts_, id, &Attempt::task);
-  if (ended != attempts_.end()) machine_.give_verdict(ended->waiter, verdict(outcome, now() - ended->start));
-  attempts_.erase(ended, attempts_.end());
+  if (const auto place = places_.find(id); place != places_.end()) cut(place->second);
+  if (const auto inner = attempt_of_.extract(id)) attempts_.erase(inner.mapped());
+  if (const auto own = attempts_.find(id); own != attempts_.end())
+    conclude(id, outcome ? verdict(*outcome, own->second.ran) : kAttemptOverdue);
 }
 
 std::vector<TaskId> Sequence::evict(const std::vector<TaskId>& victims, size_t limit_bytes, int round) {
@@ -56,13 +123,14 @@ std::vector<TaskId> Sequence::evict(const std::vector<TaskId>& victims, size_t l
       make_failure(machine_.heap(), Reason::Memory,
                    fmt::format("out of memory: the program holds more than {} MiB", limit_bytes >> 20));
   std::vector<TaskId> left;
+  cut(0);  // Thunks change hands.
   for (const TaskId id : victims) {
     if (const std::optional<TaskId> inner = spare_inner_frames(machine_, id, round)) {
       others_.insert(*inner);
       left.push_back(*inner);
     }
     machine_.fail(id, failure);
-    on_ended(id, {Outcome::Kind::Failed, failure});
+    forget(id, Outcome{Outcome::Kind::Failed, failure});
   }
   machine_.heap().collect(true);
   forget_abandoned();

@@ -40,9 +40,17 @@ def test_an_element_that_needs_the_answer_is_a_loop_once_it_alone_is_left(make_c
     assert "<<loop>>" in make_cluster(2, "--threads=2").fails(1, "run", source)
 
 
-@known_bug("no search can tell that the others in a cycle are stuck too")
-def test_two_elements_that_need_the_answer_are_a_loop(program):
-    source = program(HEADER + "main = let it = parAny id [it, not it] in print it\n")
+@pytest.mark.parametrize("elements", ["[it, not it]", '[error "first", works 1 && it]', "False : not it : [it | it]"])
+def test_elements_that_need_the_answer_are_a_loop_if_no_other_is_true(make_cluster, program, elements):
+    source = program(HEADER + f"main = let it = parAny id ({elements}) in print it\n")
+    done = subprocess.run(["prlimit", "--cpu=10", LAZULI, "eval", source], capture_output=True, text=True, timeout=120)
+    assert "<<loop>>" in done.stderr
+    assert "<<loop>>" in make_cluster(2, "--threads=1").fails(1, "run", "--cpu-limit=10", source)
+
+
+@known_bug("no search can tell that the other searches in a cycle are stuck too")
+def test_two_searches_that_need_each_other_are_a_loop(program):
+    source = program(HEADER + "main = let { a = parAny id [b, not b]; b = parAny id [a, not a] } in print a\n")
     done = subprocess.run(["prlimit", "--cpu=3", LAZULI, "eval", source], capture_output=True, text=True, timeout=120)
     assert "<<loop>>" in done.stderr
 

@@ -71,14 +71,16 @@ parAny test items = isJust (findAny test items)
 -- | Means 'parAny'. The first argument shows an element that passed to @lazuli status@, and has no effect on the job
 -- even if it fails or never ends.
 parAnyShowing :: (a -> String) -> (a -> Bool) -> [a] -> Bool
-parAnyShowing display test items = case findAny test items of
-  Just found -> shareFind 50000 (display found) `pseq` True
-  Nothing -> False
+parAnyShowing display test items = case timed (findAny test) items of
+  -- A text that shows more than the element must repeat the test's work.
+  (micros, Just found) -> shareFind (50000 + 2 * micros) (display found) `pseq` True
+  _ -> False
 
 solve :: Problem node -> Maybe node
 {-# NOINLINE solve #-}
 solve problem = case openBoard problem of
-  board | isInOrder board -> inOrder (boundOf problem) (isSolutionOf problem) (childrenOf problem) (rootOf problem)
+  board | isInOrder board -> case inOrder (boundOf problem) (isSolutionOf problem) (childrenOf problem) (rootOf problem) of
+    !answer -> closeBoard board answer `pseq` answer
   !board -> case rounds problem board of
     !winner -> closeBoard board winner `pseq` case winner of
       Just key | isDoubtful key -> solve problem {needed = key : needed problem}

@@ -10,11 +10,15 @@
 -- n is at most 4 r. The reach doubles after a sweep in which no part ended in the first place.
 --
 -- An element that the driver has begun cannot move to another node. So once the search has spread, the driver gives
--- most of its time to the first part, and tries all but the first few on copies of their verdicts.
+-- most of its time to the first part, and tries all but the first few on copies of their verdicts. The other threads
+-- may each be held by an endless element. So the later parts share a quarter of its time while the reach is growing.
+--
+-- With one element left that decides the answer there is nothing to take turns with, and the driver just evaluates it.
 --
 -- A spark that finds an element tells the board its index. That only sends the driver to read its verdict sooner.
 module Lazuli.Search.Any (findAny) where
 
+import Control.Applicative ((<|>))
 import Control.Parallel (par, pseq)
 import qualified Data.IntMap.Strict as IntMap
 import Data.List (findIndex)
@@ -27,7 +31,8 @@ type Finding = Int
 data Part a = Part {size :: !Int, items :: [a], verdict :: Finding, trial :: !Trial}
 
 -- | What the driver has attempted. If that is the verdict, a spark waits for it, so an idle thread goes on with it.
-data Trial = Untried | Begun Finding | Copied Finding
+-- A copy stands for good in the place of a verdict that was in a cycle: a knot is only seen within one node.
+data Trial = Untried | Begun Finding | Copied Finding | Replaced Finding
 
 data Rest a = More [a] | StuckAt [a] | None
 
@@ -43,6 +48,7 @@ data Search a = Search
   , stuck :: ![(Int, a)] -- ^ For memory. That may be another's fault, so each is tried until it has been alone.
   , isAlone :: !Bool
   , hopeless :: !(IntMap.IntMap a) -- ^ Stuck even then.
+  , knotted :: !(Maybe Finding) -- ^ It needs the search's answer.
   , failure :: !(Maybe (Int, Finding)) -- ^ The leftmost.
   , reach :: !Int
   , slice :: !Int -- ^ In microseconds. It grows once memory has run out, so that fewer elements are begun side by side.
@@ -65,15 +71,19 @@ findAny :: (a -> Bool) -> [a] -> Maybe a
 findAny wanted list = case openBoard (wanted, list) of
   !own ->
     let micros = if isInOrder own then mostMicros else 16000
-        search = Search own wanted mempty 0 (More list) 0 64 (Pace 1 0 0 0) [] False mempty Nothing 1 micros
+        search = Search own wanted mempty 0 (More list) 0 64 (Pace 1 0 0 0) [] False mempty Nothing Nothing 1 micros
         -- The sparks have this long to spread, and a short search stays in order.
         !found = turn (Sweep 1 0 (16 * micros) False) search
      in closeBoard own found `pseq` found
 
 sweep :: Search a -> Maybe a
-sweep search = turn (Sweep 1 0 (favour * slice search * reach search) False) search
+sweep = sweepFavouring 48
+
+-- | The first part gets so many times its share if the search has spread.
+sweepFavouring :: Int -> Search a -> Maybe a
+sweepFavouring times search = turn (Sweep 1 0 (favour * slice search * reach search) False) search
   where
-    favour = if isSpread (board search) (opened search) then 32 else 1
+    favour = if isSpread (board search) (opened search) then times else 1
 
 turn :: Sweep -> Search a -> Maybe a
 turn !at before
@@ -82,10 +92,13 @@ turn !at before
   , index < first + size part
   , Ended _ position <- attempt (slice search) (awaiting (verdict part))
   , position >= 0 = Just (items part !! position)
+  | width search == 1, None <- rest search, Just (first, Part 1 [x] result _) <- IntMap.lookupMin (parts search)
+  , isOnlyHope first search = if result >= 0 then Just x else whenIdle search {parts = mempty, width = 0}
   | otherwise = case IntMap.lookupGE (from at) (parts search) of
       Just (first, part) | place at <= 4 * reach search -> visit at first part search
       _ | width search == 0 -> whenIdle search
-        | otherwise -> sweep (revive (retryRest search) {reach = reach search * if hasAdvanced at then 1 else 2})
+        | hasAdvanced at -> sweep (revive (retryRest search))
+        | otherwise -> sweepFavouring 12 (revive (retryRest search) {reach = 2 * reach search})
   where
     !search = widen before
 
@@ -94,10 +107,10 @@ visit at first part search = case (attempt (slice search) (awaiting goal), items
   (Ended took position, elements)
     | position >= 0 -> Just (elements !! position)
     | otherwise -> spend took at {hasAdvanced = hasAdvanced at || place at == 1} (paced took without)
-  (Stuck Cycle, [x])
-    | width search == 1, None <- rest search, isOnlyHope first search ->
-        if verdict part >= 0 then Just x else spend 0 at without
-    | otherwise -> spend (slice search) at overdue
+  (Stuck Knot, [_]) -> spend 0 at without {knotted = Just goal}
+  (Stuck Cycle, elements@[_]) -> spend (slice search) at $ case trial part of
+    Begun _ | isSpread (board search) first -> tried (Replaced (anew (test search) elements))
+    _ -> overdue
   (Overdue, _) | size part == 1 || credit at > slice search -> spend (slice search) at (paced (slice search) overdue)
   (Failed, [_]) -> spend 0 at (failAt first goal without)
   (Stuck Memory, [x])
@@ -110,6 +123,7 @@ visit at first part search = case (attempt (slice search) (awaiting goal), items
     isCopied = 8 ^ min 20 (place at - 1) > reach search && isSpread (board search) first
     (goal, overdue) = case trial part of
       Begun _ -> (verdict part, search)
+      Replaced copy -> (copy, search)
       Copied copy | isCopied -> (copy, search)
       _ | isCopied -> let copy = anew (test search) (items part) in (copy, tried (Copied copy))
         | otherwise -> let waiter = awaiting (verdict part) in (verdict part, waiter `par` tried (Begun waiter))
@@ -120,12 +134,14 @@ visit at first part search = case (attempt (slice search) (awaiting goal), items
       | credit now > micros + 1 = turn now {credit = credit now - micros - 1}
       | otherwise =
           let next = place now + 1
-           in turn now {place = next, from = first + 1, credit = slice search * reach search `quot` next}
+              quarters = if isSpread (board search) next then min (4 * next) (max 4 (width search - 1)) else 4 * next
+           in turn now {place = next, from = first + 1, credit = 4 * slice search * reach search `quot` quarters}
 
 -- | Whether, with nothing else open, the answer is whatever becomes of the element at an index. Only then may the driver
 -- wait for one that is in a cycle. Another search in that cycle may yet find its way out, and so free the element.
 isOnlyHope :: Int -> Search a -> Bool
-isOnlyHope index search = null (stuck search) && null (hopeless search) && all ((> index) . fst) (failure search)
+isOnlyHope index search =
+  null (stuck search) && null (hopeless search) && null (knotted search) && all ((> index) . fst) (failure search)
 
 -- | Parts are as small as they can be while the driver keeps up, which takes it a few microseconds for each.
 adjusted :: Int -> Int -> Pace -> Pace
@@ -134,14 +150,15 @@ adjusted count took (Pace grain attempts elements micros)
   | otherwise = Pace (max 1 (min mostSize (16 * elements `quot` (micros + 16)))) 0 0 0
 
 -- | With no part open, the rest is the only work, and then the stuck elements are. What stays stuck is evaluated with
--- no attempt. It has not ended, and so it comes before any failure.
+-- no attempt. It has not ended, and so it comes before any failure. For a knot, that gives @<<loop>>@.
 whenIdle :: Search a -> Maybe a
 whenIdle search = case (rest search, stuck search, IntMap.minView (hopeless search)) of
   (More _, _, _) -> sweep (revive search)
   (_, _ : _, _) -> sweep (revive search)
   (_, _, Just (x, others)) -> if anew (test search) [x] >= 0 then Just x else whenIdle search {hopeless = others}
   (StuckAt list, _, _) -> list `pseq` sweep (retryRest search)
-  _ -> failure search >>= \(_, failing) -> failing `pseq` error "parAny: an element failed, and then did not"
+  _ -> (knotted search <|> fmap snd (failure search)) >>= \failing ->
+    failing `pseq` error "parAny: an element failed, and then did not"
 
 -- | Opens the element that has been stuck longest, with a new verdict.
 revive :: Search a -> Search a
@@ -171,6 +188,7 @@ widen search = case (rest search, pace search) of
       Failed -> failAt (opened search) (lengthUpTo 1 list) search {rest = None}
       Stuck Cycle | width search == 0 && isOnlyHope (opened search) search -> list `pseq` search
                   | otherwise -> search
+      Stuck Knot -> search {rest = None, knotted = Just (lengthUpTo 1 list)}
       Stuck Memory -> search {rest = StuckAt list}
   _ -> search
 

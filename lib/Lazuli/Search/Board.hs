@@ -3,9 +3,10 @@
 -- | What a search asks of the runtime. All of it depends on timing, and none of it may decide the answer.
 module Lazuli.Search.Board
   ( Board, Key (..), Verdict (..), Cause (..), openBoard, isInOrder, closeBoard, shareBest, shareTime, attempt, packWords, unpackWords
-  , keyWords, wordsKey, doubtful, isDoubtful, shareBound, shareText, shareFind, isSpread, varyingMark
+  , keyWords, wordsKey, doubtful, isDoubtful, shareBound, shareText, shareFind, timed, isSpread, varyingMark
   ) where
 
+import Control.Parallel (pseq)
 import Data.Char (ord)
 import Data.Word (byteSwap64)
 import Lazuli.Prim
@@ -64,16 +65,15 @@ shareBound :: Board -> Int -> Int
 {-# NOINLINE shareBound #-}
 shareBound (Board board) lowest = boardBound board lowest
 
--- | Shows a solution, unless its text fails or takes over so many microseconds, or texts have had their share of the
--- time. A long one is cut short.
+-- | Shows a solution, unless its text fails or takes over so many microseconds. Once such texts have wasted their share
+-- of the time, each gets only a millisecond. A long one is cut short.
 shareText :: Board -> Int -> Key -> String -> Int
 {-# NOINLINE shareText #-}
-shareText (Board board) micros key text
-  | boardSpend board 0 == 0 = 0
-  | otherwise = case attempt micros (packWords (keyWords (Just key) ++ minBound : letters)) of
-      Ended took shown -> boardShow board shown + boardSpend board took
-      _ -> boardSpend board micros
+shareText (Board board) most key text = case attempt micros (packWords (keyWords (Just key) ++ minBound : letters)) of
+  Ended _ shown -> boardShow board shown
+  _ -> boardSpend board micros
   where
+    micros = if boardSpend board 0 == 0 then 1000 else most
     letters = eights (concatMap (utf8 . ord) (take 4096 text))
     eights [] = []
     eights bytes = case splitAt 8 bytes of
@@ -88,6 +88,23 @@ shareFind micros text = shareBest finds (Just key) `seq` shareText finds micros 
     finds = Board (min 0 micros)
     key = Key (maybe 0 (\(Key count _) -> count) (shareBest finds Nothing) - 1) [0]
 
+-- | A function's result, and about how many microseconds it took.
+timed :: (a -> b) -> a -> (Int, b)
+{-# NOINLINE timed #-}
+timed f x = case openBoard (f, x) of
+  watch | isInOrder watch -> (0, f x)
+  !watch -> case shareTime watch 0 week of
+    !before -> case following before f x of
+      !result -> case following result (shareTime watch 0) before of
+        !after -> closeBoard watch after `pseq` (before - after, result)
+  where
+    week = 7 * 24 * 3600 * 1000000
+
+-- | A call that the optimiser cannot make before a value is there.
+following :: c -> (a -> b) -> a -> b
+{-# NOINLINE following #-}
+following earlier f x = earlier `pseq` f x
+
 utf8 :: Int -> [Int]
 utf8 code
   | code < 0x80 = [code]
@@ -101,7 +118,8 @@ utf8 code
 -- memory, or waits for the search itself.
 data Verdict a = Ended !Int !a | Failed | Overdue | Stuck !Cause
 
-data Cause = Cycle | Memory
+-- | A 'Knot' is a cycle that no other search is in, so nothing but this search's end can free it.
+data Cause = Cycle | Knot | Memory
 
 -- | Evaluates in a task of its own, which is given up after so many microseconds.
 attempt :: Int -> a -> Verdict a
@@ -111,6 +129,7 @@ attempt micros x = case attemptFor x micros of
   -2 -> Overdue
   -3 -> Stuck Cycle
   -4 -> Stuck Memory
+  -5 -> Stuck Knot
   took -> Ended took (lazy x)
 
 keyWords :: Maybe Key -> [Int]

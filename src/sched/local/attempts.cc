@@ -1,7 +1,8 @@
 // The part of Tasks that serves attempts: see Note [Attempts]. An attempt has its attempter's rank and
 // urgency, and its time counts as the attempter's. It is overdue once it has run for as long as its patience,
-// or has waited that long for a value or for attempts of its own; waiting for its turn does not count.
-// One that waits for itself is stuck, and is found so in a time that does not grow with its patience.
+// or has waited for machine::longest_wait() for a value or for attempts of its own; waiting for its turn does
+// not count. One that waits for itself is stuck, and is found so in a time that does not grow with its
+// patience.
 #include <mutex>
 
 #include "machine/attempt.h"
@@ -26,6 +27,7 @@ void Tasks::begin_attempt(const Outcome& outcome, Duration took, bool made_spark
   task.attempter = &attempter;
   task.may_sleep.store(true, std::memory_order_relaxed);
   task.patience = machine_.task(attempter.id).patience;
+  task.depth.store(attempter.depth + 1, std::memory_order_relaxed);
   const std::scoped_lock guard(lock_);
   attempter.attempt = &task;
   attempter.state = State::kBlocked;
@@ -41,6 +43,7 @@ void Tasks::adopt_attempt(TaskRecord& attempter, TaskRecord& task, Time now) {
   const std::scoped_lock guard(lock_);
   task.attempter = &attempter;
   task.may_sleep = true;
+  task.depth = attempter.depth + 1;
   detach(attempter);
   attempter.attempt = &task;
   attempter.state = State::kBlocked;
@@ -92,24 +95,37 @@ void Tasks::account_attempt(const Outcome& outcome, Duration took, bool made_spa
   if (outcome.kind == Outcome::Kind::Yielded) return;
   const std::scoped_lock guard(lock_);
   if (task.state != State::kBlocked || task.serial != blocked.serial) return;
-  if (waits_for_itself(task)) return give_up(task, machine::kAttemptStuck);
+  if (const std::optional<Value> stuck = verdict_of_cycle(task)) return give_up(task, *stuck);
   set_deadline(task, now);
 }
 
 void Tasks::set_deadline(TaskRecord& task, Time now) {
   if (std::exchange(task.timed_serial, task.serial) == task.serial) return;
-  task.deadline = now + task.patience - task.ran.load();
-  overdue_at_.emplace(std::min(task.deadline, now + kCycleInterval), stamp(task));
+  task.deadline = now + machine::longest_wait(task.patience, task.depth) - task.ran.load();
+  overdue_at_.emplace(std::min(task.deadline, now + machine::longest_wait(kCycleInterval, task.depth)),
+                      stamp(task));
   next_overdue_ = overdue_at_.begin()->first;
 }
 
-bool Tasks::waits_for_itself(const TaskRecord& task) const {
+std::optional<Value> Tasks::verdict_of_cycle(const TaskRecord& task) const {
+  const auto next = [](const TaskRecord* at) { return at->attempt != nullptr ? at->attempt : at->blocker; };
   const TaskRecord* at = &task;
-  for (size_t steps = blocked(); steps > 0 && at != nullptr && at->state == State::kBlocked; --steps) {
-    at = at->attempt != nullptr ? at->attempt : at->blocker;
-    if (at == &task) return true;
+  for (size_t steps = blocked();; --steps) {
+    if (steps == 0 || at == nullptr || at->state != State::kBlocked) return std::nullopt;
+    if ((at = next(at)) == &task) break;
   }
-  return false;
+  size_t attempts = 0;
+  do {
+    // A task whose wait is over is blocked until it is woken.
+    const Value awaited = machine_.awaited(at->id).value_or(Value{});
+    if (at->attempt != nullptr) {
+      ++attempts;
+    } else if (awaited.is_evaluated() || !awaited.header().is_blackhole() ||
+               awaited.header().task() != at->blocker->id) {
+      return std::nullopt;
+    }
+  } while ((at = next(at)) != &task);
+  return attempts == 1 ? machine::kAttemptKnotted : machine::kAttemptStuck;
 }
 
 std::optional<machine::TaskId> Tasks::attempt_of(machine::TaskId id) const {
@@ -138,13 +154,16 @@ void Tasks::give_up_overdue(Time now) {
     TaskRecord* task = find(blocked.task);
     if (task == nullptr || task->serial != blocked.serial) continue;
     const bool waits = task->state == State::kBlocked && task->attempter != nullptr;
-    const bool is_stuck = waits && waits_for_itself(*task);
-    if (waits && !is_stuck && now < task->deadline) {
-      overdue_at_.emplace(std::min(task->deadline, now + kCycleInterval), blocked);
+    // Only the innermost attempts of a cycle give way, since their searches may have other ways on.
+    const std::optional<Value> stuck =
+        waits && task->attempt == nullptr ? verdict_of_cycle(*task) : std::nullopt;
+    if (waits && !stuck && now < task->deadline) {
+      overdue_at_.emplace(std::min(task->deadline, now + machine::longest_wait(kCycleInterval, task->depth)),
+                          blocked);
       continue;
     }
     task->timed_serial = 0;
-    if (waits) give_up(*task, is_stuck ? machine::kAttemptStuck : machine::kAttemptOverdue);
+    if (waits) give_up(*task, stuck.value_or(machine::kAttemptOverdue));
   }
   next_overdue_ = overdue_at_.empty() ? kNever : overdue_at_.begin()->first;
 }

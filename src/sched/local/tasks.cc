@@ -121,6 +121,7 @@ TaskRecord& Tasks::add(machine::TaskId id, Rank rank, Urgency urgency) {
   task.long_after = kLongAfter;
   task.serial.store(++seat().started << kEvaluatorBits | heap::this_evaluator(), std::memory_order_relaxed);
   task.own_urgency = urgency;
+  task.depth.store(0, std::memory_order_relaxed);
   task.aside = Aside::kNo;
   task.may_sleep.store(false, std::memory_order_relaxed);
   return task;
@@ -384,6 +385,7 @@ void Tasks::block(TaskRecord& task, const Outcome& outcome) {
 
 void Tasks::classify_wait(TaskRecord& task, TaskRecord* owner, bool is_remote) {
   task.blocker = owner;
+  if (owner != nullptr && owner->depth < task.depth) owner->depth = task.depth.load();
   // A blackhole without an owner is being evaluated ahead of a packet.
   const bool is_input = owner == nullptr || ++owner->waiters > kFewWaiters ||
                         (owner->state == State::kBlocked && owner->wait != Wait::kTask);

@@ -98,6 +98,7 @@ struct alignas(heap::kCacheLineBytes) TaskRecord {
   std::atomic<Wait> wait = Wait::kTask;
   TaskRecord* blocker = nullptr;
   TaskRecord* attempt = nullptr;
+  std::atomic<uint32_t> depth = 0;    // The attempts that it is within, as far as is known.
   Claim claim;                        // The one that it has made, while it is blocked.
   uint64_t timed_serial = 0;          // That of the last attempt with this id, while overdue_at_ has it.
   Time deadline{};                    // When that attempt is overdue, if it is still blocked.
@@ -292,7 +293,8 @@ class Tasks {
   TaskRecord& conclude(TaskRecord& task, Value verdict);
   void give_up(TaskRecord& task, Value verdict);
   void set_deadline(TaskRecord& task, Time now);
-  [[nodiscard]] bool waits_for_itself(const TaskRecord& task) const;
+  // An attempt's verdict, if it waits for itself.
+  [[nodiscard]] std::optional<Value> verdict_of_cycle(const TaskRecord& task) const;
   void remove(TaskRecord& task);
   // Takes it out of wherever it is counted.
   void detach(TaskRecord& task);
