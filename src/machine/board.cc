@@ -42,12 +42,11 @@ Board::Search& Board::find(uint64_t id) {
     const auto middle = uses.begin() + kMaxSearches / 2;
     std::ranges::nth_element(uses, middle);
     absl::erase_if(searches_, [&](const auto& entry) {
-      return entry.first != kFinds && entry.second.last_use < *middle;
+      return entry.first != kFinds && entry.first != watched_ && entry.second.last_use < *middle;
     });
   }
   Search& search = searches_[id];
   search.last_use = ++uses_;
-  if (search.first_use == 0) search.first_use = uses_;
   return search;
 }
 
@@ -70,7 +69,9 @@ bool Board::has_been_used() {
   return uses_ > 0;
 }
 
+// A search in order has no board of its own.
 void Board::close(uint64_t id) {
+  if (id == kFinds) return;
   const std::scoped_lock guard(lock_);
   searches_.erase(id);
 }
@@ -86,12 +87,19 @@ bool Board::improve(std::string& best, std::string_view key) {
   return true;
 }
 
+// A doubtful key, which ends in -1, is no solution.
+bool Board::take_key(Search& search, std::string_view key) {
+  if (key.size() > kWordBytes && word_of(key.substr(key.size() - kWordBytes)) >= 0)
+    search.best_cost = std::min(search.best_cost.value_or(INT64_MAX), word_of(key));
+  return improve(search.best, key);
+}
+
 // A search that comes from elsewhere is announced, which tells its own node that others want its news.
 std::string Board::offer(uint64_t id, std::string_view key) {
   const std::scoped_lock guard(lock_);
   const bool is_new = !searches_.contains(id);
   Search& search = find(id);
-  if (improve(search.best, key) || is_new) announce(search);
+  if (take_key(search, key) || is_new) announce(search);
   return search.best;
 }
 
@@ -130,29 +138,26 @@ bool Board::spend_on_showing(Duration time) {
   return showing_ < kFree + (now - *first_shown_) / kTimeParts;
 }
 
-std::optional<Board::Outlook> Board::outlook() {
+Board::Outlook Board::outlook(uint64_t id) {
   const std::scoped_lock guard(lock_);
-  const Search* oldest = nullptr;
-  for (const auto& [id, search] : searches_) {
-    if (search.lowest && (oldest == nullptr || search.first_use < oldest->first_use)) oldest = &search;
-  }
-  if (oldest == nullptr) return std::nullopt;
-  Outlook outlook;
-  const std::string_view key = oldest->best;
-  // A doubtful key, which ends in -1, is no solution.
-  if (key.size() > kWordBytes && word_of(key.substr(key.size() - kWordBytes)) >= 0)
-    outlook.best_cost = word_of(key);
-  if (oldest->lowest != INT64_MIN)
-    outlook.lower_bound = std::min(oldest->lowest.value_or(0), outlook.best_cost.value_or(INT64_MAX));
-  if (!oldest->shown.empty() && word_of(oldest->shown) == outlook.best_cost)
-    outlook.best = text_of(oldest->shown);
+  const Search& search = find(watched_ = id);
+  Outlook outlook{.best_cost = search.best_cost};
+  if (const int64_t lowest = search.lowest.value_or(INT64_MIN); lowest != INT64_MIN)
+    outlook.lower_bound = std::min(lowest, search.best_cost.value_or(INT64_MAX));
+  outlook.best = search.text_of_best();
   return outlook;
 }
 
-std::optional<std::string> Board::found() {
+// A find's cost is minus its number.
+Board::Find Board::last_find() {
   const std::scoped_lock guard(lock_);
   const auto finds = searches_.find(kFinds);
-  return finds == searches_.end() ? std::nullopt : text_of(finds->second.shown);
+  if (finds == searches_.end()) return {};
+  return {static_cast<uint64_t>(-finds->second.best_cost.value_or(0)), finds->second.text_of_best()};
+}
+
+std::optional<std::string> Board::Search::text_of_best() const {
+  return !shown.empty() && word_of(shown) == best_cost ? text_of(shown) : std::nullopt;
 }
 
 std::string Board::take_news(size_t most_bytes) {
@@ -206,7 +211,7 @@ void Board::hear(std::string_view news) {
     search.turn = std::max(search.turn, turn);
     const bool shows_better = improve(search.shown, in.sized());
     if (in.varint() != 0) search.lowest = static_cast<int64_t>(in.varint());
-    if (improve(search.best, key) || shows_better || is_later || is_new || !was_shared) announce(search);
+    if (take_key(search, key) || shows_better || is_later || is_new || !was_shared) announce(search);
   }
 }
 

@@ -48,16 +48,20 @@ class Board {
   void bound(uint64_t id, int64_t lowest);
   // A solution's key, a word of zeros, and then its text in UTF-8, padded with 0xff. The least is kept.
   void show(uint64_t id, std::string_view shown);
-  // Returns whether there is time for more. All searches share it.
+  // Charges the time that a text has wasted, and returns whether there is more. All searches share it.
   bool spend_on_showing(Duration time);
   struct Outlook {
     std::optional<int64_t> best_cost;
     std::optional<int64_t> lower_bound;
     std::optional<std::string> best;
   };
-  // Of the oldest search that is under way on this node.
-  std::optional<Outlook> outlook();
-  std::optional<std::string> found();
+  // The board does not forget the last search that this was asked about.
+  Outlook outlook(uint64_t id);
+  struct Find {
+    uint64_t number = 0;
+    std::optional<std::string> text;
+  };
+  Find last_find();
 
   // What has changed in the searches that have reached other nodes.
   [[nodiscard]] bool has_news() const { return has_news_; }
@@ -73,21 +77,23 @@ class Board {
 
   struct Search {
     std::string best;
+    std::optional<int64_t> best_cost;  // Of a solution, which the best key need not be.
     std::string shown;
     std::optional<int64_t> lowest;
-    uint64_t first_use = 0;
     uint64_t turn = 0;  // The earlier ones are over.
     Time turn_ends = kNever;
     uint64_t last_use = 0;
     bool is_shared = true;
     bool is_news = false;
 
+    [[nodiscard]] std::optional<std::string> text_of_best() const;
     // At most, as news.
     [[nodiscard]] size_t bytes() const { return kFixedNewsBytes + best.size() + shown.size(); }
   };
 
   Search& find(uint64_t id);
   static bool improve(std::string& best, std::string_view key);
+  static bool take_key(Search& search, std::string_view key);
   void announce(Search& search);
   std::string encode(std::vector<uint64_t> ids, bool with_bounds, size_t most_bytes = SIZE_MAX);
 
@@ -96,6 +102,7 @@ class Board {
   SpinLock lock_;
   UniqueNumbers ids_{options_.key_range};
   uint64_t uses_ = 0;
+  uint64_t watched_ = kFinds;
   std::optional<Time> first_shown_;
   Duration showing_{};
   absl::flat_hash_map<uint64_t, Search> searches_;

@@ -173,6 +173,7 @@ void Machine::empty_task(Evaluator& self, Task& task) {
   task.end_operation();
   task.kernel_call.reset();
   task.allocation = {};
+  task.searches = {};
   task.goals.reset();
   task.value = {};
   task.awaited.store({}, std::memory_order_relaxed);

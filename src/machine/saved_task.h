@@ -11,7 +11,8 @@ namespace lazuli::machine {
 struct SavedTask {
   Task::State state = Task::State::Fresh;
   Value value;
-  Allocation allocation;        // Without its operand, which is `value`.
+  Allocation allocation;  // Without its operand, which is `value`.
+  DrivenSearches searches;
   std::vector<uint64_t> stack;  // The innermost frame is first.
 
   // Calls `visit` with the bits of every Value that it holds.

@@ -22,7 +22,7 @@ SavedTask Machine::save(TaskId id) const {
   if (id == kClaimant || task.runner != nullptr || state == Task::State::Free ||
       state == Task::State::Abandoned)
     throw Error("a thunk is being evaluated by no task that has stopped");
-  SavedTask saved{.state = state, .value = task.value, .stack = task.stack.save()};
+  SavedTask saved{.state = state, .value = task.value, .searches = task.searches, .stack = task.stack.save()};
   if (state == Task::State::Allocating) saved.allocation = task.allocation;
   return saved;
 }
@@ -33,6 +33,7 @@ TaskId Machine::restore(SavedTask saved) {
   task.state = saved.state;
   task.is_weak = true;
   task.allocation = saved.allocation;
+  task.searches = saved.searches;
   self().stack_bytes -= task.stack.bytes();
   task.stack.restore(std::move(saved.stack));
   self().stack_bytes += task.stack.bytes();

@@ -46,6 +46,12 @@ inline std::optional<Header> claim(Value thunk, TaskId id) {
   return header;
 }
 
+// A task drives the searches that it has called. They are under way only while it is.
+struct DrivenSearches {
+  uint64_t outermost = 0;  // The board of a `minimise`, or 0.
+  uint64_t ended = 0;      // Of those.
+};
+
 struct alignas(64) Task {
   enum class State : uint8_t {
     Free,
@@ -84,6 +90,7 @@ struct alignas(64) Task {
   Watches watches;  // On its blackholes.
   Stack stack;
   Duration patience{};  // For its last attempt.
+  DrivenSearches searches;
   // The long operation whose result a yielded task waits for.
   std::unique_ptr<SideWork> operation;
   LongOperation::Finish finish_operation = nullptr;

@@ -7,6 +7,7 @@
 
 #include "node/tally.h"
 #include "store/encoding.h"
+#include "store/finds.h"
 #include "worker/ending.h"
 #include "worker/seam.h"
 
@@ -140,15 +141,17 @@ void Copy::on_notice(wire::Notice& notice, Time now) {
 
 void Copy::on_counted(wire::Notice::Counted& counted, Time now) {
   is_counting_ = false;
-  const wire::Tally tally = take_from_worker(std::move(*counted.mutable_tally()));
+  wire::Tally tally = take_from_worker(std::move(*counted.mutable_tally()));
   wire::CopyNews news;
   news.mutable_pace()->set_age_seconds(seconds(now - start_));
   news.mutable_pace()->set_allocated_bytes(store::counter(tally.stats(), "allocated_bytes"));
   news.mutable_pace()->set_work_seconds(store::counter(tally.stats(), "work_seconds"));
   news.mutable_pace()->set_cpu_seconds(store::cpu_seconds_of_run(tally.stats()));
+  *news.mutable_finds() = store::finds_of(tally.stats());
   if (!counted.is_last()) return tell_root(std::move(news));
   if (!outcome_) throw Error("it stopped without a reason");
-  outcome_->set_log(tally.stats().log());
+  tally.clear_timelines();
+  *outcome_->mutable_tally() = std::move(tally);
   *news.mutable_outcome() = *outcome_;
   tell_root(std::move(news));
   dismiss();

@@ -1,8 +1,8 @@
 // The copy of a job that races its run (see Note [The race]), on the node that has it. It is a worker of its
 // own, which evaluates `main` and knows of no other node. Protocol logic, on one thread.
 //
-// It tells the run's root what it prints, how far it has got and how it ends, and tells the store nothing.
-// Whatever goes wrong with it only ends it: it has no disk, and only the memory that all jobs leave.
+// It tells the run's root what it prints and finds, how far it has got and how it ends, and tells the store
+// nothing. Whatever goes wrong with it only ends it: it has no disk, and only the memory that all jobs leave.
 #pragma once
 
 #include <memory>
@@ -53,7 +53,7 @@ class Copy {
   Relay relay_{context_.transport, key_, roster_, no_members_};
   InputFeed input_{context_, spec_};
   std::unique_ptr<WorkerLink> worker_;
-  std::optional<wire::CopyNews::Outcome> outcome_;  // It waits for the log.
+  std::optional<wire::CopyNews::Outcome> outcome_;  // It waits for the last counters.
   uint64_t printed_bytes_ = 0;
   uint64_t taken_bytes_ = 0;
   size_t used_bytes_ = 0;

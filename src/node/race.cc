@@ -5,10 +5,29 @@
 #include <algorithm>
 
 #include "store/encoding.h"
+#include "store/finds.h"
 
 namespace lazuli::node {
 
 using store::counter;
+
+namespace {
+
+// What describes the program comes from the evaluation that has ended. The other counters describe the
+// spreading, which only the run has done.
+void adopt(const wire::Tally& winner, wire::Tally& tally) {
+  *tally.mutable_profile() = winner.profile();
+  *tally.mutable_heap() = winner.heap();
+  store::Stats& stats = *tally.mutable_stats();
+  stats.set_log(winner.stats().log());
+  stats.set_sparks_created(winner.stats().sparks_created());
+  for (const auto& [name, value] : winner.stats().more()) {
+    if (name == "allocated_bytes" || name == "memo_entries_made" || name.starts_with("table_level"))
+      (*stats.mutable_more())[name] = value;
+  }
+}
+
+}  // namespace
 
 Race::Race(const Context& context, RunId run, const store::RootOrder& order, const wire::Spec& spec,
            JobTree& tree)
@@ -101,9 +120,10 @@ bool Race::on_news(const net::Peer& from, const wire::CopyNews& news, Time now) 
   heard_at_ = now;
   if (news.has_pace()) {
     pace_ = news.pace();
+    finds_ = news.finds();
     referee_->note_copy({pace_->age_seconds(), pace_->work_seconds() / threads(), pace_->allocated_bytes()});
   }
-  if (news.has_outcome()) log_of_copy_ = news.outcome().log();
+  if (news.has_outcome()) tally_of_winner_ = news.outcome().tally();
   return true;
 }
 
@@ -116,7 +136,8 @@ void Race::take_output() {
               control.SerializeAsString());
 }
 
-void Race::describe(store::Stats& stats) const {
+void Race::describe(wire::Tally& tally) const {
+  store::Stats& stats = *tally.mutable_stats();
   auto& more = *stats.mutable_more();
   more["at_home_seconds"] = referee_ ? referee_->seconds_at_home() : 0;
   more["races"] = pace_ ? 1 : 0;
@@ -127,7 +148,8 @@ void Race::describe(store::Stats& stats) const {
   // The job pays for one of the two.
   if (pace_->cpu_seconds() > store::cpu_seconds_of_run(stats))
     more["processor_seconds"] = pace_->cpu_seconds();
-  if (log_of_copy_) stats.set_log(*log_of_copy_);
+  store::keep_finds(finds_, stats);
+  if (tally_of_winner_) adopt(*tally_of_winner_, tally);
 }
 
 }  // namespace lazuli::node

@@ -6,7 +6,7 @@
 #pragma once
 
 #include <optional>
-#include <string>
+#include <vector>
 
 #include "node/context.h"
 #include "node/job_tree.h"
@@ -30,9 +30,9 @@ class Race {
 
   // Until the referee wants the next counters.
   [[nodiscard]] Duration interval(Time now) const;
-  [[nodiscard]] bool has_copy_won() const { return log_of_copy_.has_value(); }
-  // Makes the run's counters and log those of the job.
-  void describe(store::Stats& stats) const;
+  [[nodiscard]] bool has_copy_won() const { return tally_of_winner_.has_value(); }
+  // Makes the run's counters, log and finds those of the job.
+  void describe(wire::Tally& tally) const;
 
  private:
   [[nodiscard]] policy::Referee::Reading read(const wire::Tally& own, const wire::Tally& all, Time now) const;
@@ -50,7 +50,8 @@ class Race {
   Time heard_at_;
   uint64_t printed_bytes_ = 0;  // By the copy.
   std::optional<wire::CopyNews::Pace> pace_;
-  std::optional<std::string> log_of_copy_;
+  store::Stats finds_;                          // The copy's, which outlive it.
+  std::optional<wire::Tally> tally_of_winner_;  // If that is the copy.
 };
 
 }  // namespace lazuli::node

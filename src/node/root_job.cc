@@ -275,14 +275,14 @@ void RootJob::on_notice(wire::Notice& notice, Time now) {
   untaken_bytes_ += notice.output().size();
   if (untaken_bytes_ > worker::most_untaken_bytes(context().settings.memory_limit_bytes))
     throw Error("it went on printing");
-  write_output(notice.output(), printed_bytes_ += notice.output().size());
+  write_output(notice.output(), printed_bytes_ += notice.output().size(), now);
   if (context().store.result_has_room(job_)) on_result_room(now);
 }
 
 void RootJob::on_copy_news(const net::Peer& from, const wire::CopyNews& news, Time now) {
   if (!is_running() || passed_limit_ || !race_.on_news(from, news, now)) return;
-  write_output(news.output(), news.printed_bytes());
-  if (news.has_outcome()) {
+  write_output(news.output(), news.printed_bytes(), now);
+  if (news.has_outcome() && is_running()) {
     const bool is_error = news.outcome().has_error();
     return on_ending(
         {is_error ? Ending::Kind::kProgramError : Ending::Kind::kFinished, news.outcome().error()}, now);
@@ -290,10 +290,13 @@ void RootJob::on_copy_news(const net::Peer& from, const wire::CopyNews& news, Ti
   if (context().store.result_has_room(job_)) on_result_room(now);
 }
 
-void RootJob::write_output(std::string_view output, uint64_t end) {
+void RootJob::write_output(std::string_view output, uint64_t end, Time now) {
   if (end <= result_bytes_) return;
   const uint64_t new_bytes = end - std::exchange(result_bytes_, end);
-  context().store.write_result(job_, output.substr(output.size() - new_bytes));
+  const auto refusal = context().store.write_result(job_, output.substr(output.size() - new_bytes));
+  if (!refusal) return;
+  if (refusal->blame == store::Blame::kCluster) passed_limit_ = refusal->message;
+  on_ending({Ending::Kind::kProgramError, refusal->message}, now);
 }
 
 void RootJob::on_result_room(Time now) {
@@ -500,6 +503,7 @@ wire::Tally RootJob::total(Time now) {
     note = code::name_places(note, executable_);
   tally.mutable_stats()->set_run_seconds(seconds(now - tree().start()));
   tally.mutable_progress()->set_result_bytes(result_bytes_);
+  race_.describe(tally);
   name_profile(tally, executable_);
   if (earlier_cpu_seconds_ > 0)
     (*tally.mutable_stats()->mutable_more())["earlier_cpu_seconds"] = earlier_cpu_seconds_;
@@ -511,7 +515,6 @@ wire::Tally RootJob::total(Time now) {
     tally.mutable_progress()->set_share_done(estimate->share_done);
     tally.mutable_progress()->set_seconds_left(estimate->seconds_left);
   }
-  race_.describe(*tally.mutable_stats());
   explain_losses(*tally.mutable_stats());
   director_.describe(*tally.mutable_stats(), *tally.mutable_progress(), now);
   quarantine_.describe(*tally.mutable_progress()->mutable_lessons(), now);

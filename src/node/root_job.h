@@ -48,8 +48,8 @@ class RootJob : public Job {
   void on_ending(const Ending& ending, Time now) override;
   void on_tree_ended(Time now) override;
   void on_copy_news(const net::Peer& from, const wire::CopyNews& news, Time now) override;
-  // `output` ends at byte `end` of the job's. The store gets whatever of it is new.
-  void write_output(std::string_view output, uint64_t end);
+  // `output` ends at byte `end` of the job's. The store gets whatever of it is new, and may end the run.
+  void write_output(std::string_view output, uint64_t end, Time now);
   bool is_smaller_than(uint64_t node_bytes);
   // These three return whether they have given the job back. The first is for a run that ended for memory,
   // and the second looks at its snapshot and its repairs.

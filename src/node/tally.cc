@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "heap/world.h"
 #include "node/machine_use.h"
+#include "store/finds.h"
 #include "worker/job_log.h"
 #include "worker/tally_limits.h"
 
@@ -63,8 +64,10 @@ void add_to(store::Stats& total, const store::Stats& part) {
   total.set_repairs(total.repairs() + part.repairs());
   total.set_duplicate_evaluations(total.duplicate_evaluations() + part.duplicate_evaluations());
   if (!part.log().empty()) worker::JobLog::shorten(total.mutable_log()->append(part.log()));
-  if (part.has_search() && !total.has_search()) *total.mutable_search() = part.search();
-  if (part.has_found() && !total.has_found()) total.set_found(part.found());
+  if (part.has_search() && (!total.has_search() || part.search().driver() < total.search().driver()))
+    *total.mutable_search() = part.search();
+  total.set_searches_ended(total.searches_ended() + part.searches_ended());
+  store::keep_later_find(part, total);
   for (const std::string& note : part.notes()) {
     if (total.notes_size() < worker::kMaxNotes) total.add_notes(note);
   }

@@ -192,7 +192,8 @@ class HeapLoader::Work {
                               .value = {index.word()},
                               .allocation = {.primitive = static_cast<Primitive>(index.byte()),
                                              .word = index.varint(),
-                                             .second = {index.word()}}};
+                                             .second = {index.word()}},
+                              .searches = {.outermost = index.varint(), .ended = index.varint()}};
       const std::string_view stack = index.sized();
       task.stack.resize(stack.size() / sizeof(uint64_t));
       std::memcpy(task.stack.data(), stack.data(), task.stack.size() * sizeof(uint64_t));

@@ -236,6 +236,8 @@ void HeapWriter::write_tasks(ByteWriter& out) {
     out.byte(static_cast<uint8_t>(task.allocation.primitive));
     out.varint(task.allocation.word);
     out.word(task.allocation.second.bits);
+    out.varint(task.searches.outermost);
+    out.varint(task.searches.ended);
     out.sized(blob::bytes_of(task.stack));
   }
 }

@@ -14,7 +14,7 @@ namespace lazuli::snapshot {
 namespace {
 
 // Raise it too if a fix of the runtime changes any value, since an older snapshot could hold the wrong one.
-constexpr uint32_t kFormatVersion = 12;
+constexpr uint32_t kFormatVersion = 13;
 
 // A simulation must repeat, but what a part compresses to depends on where objects lie, and on the dead words
 // of stacks. So it is filled up to a size that depends on neither.

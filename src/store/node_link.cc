@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "store/finds.h"
 #include "store/node_link_impl.h"
 #include "store/row_ids.h"
 
@@ -32,6 +33,7 @@ std::string shortened(std::string log) {
 // Each report repeats the lease, and has the log anyway.
 std::string without_log(Lease lease) {
   lease.clear_log();
+  lease.clear_finds();
   return lease.SerializeAsString();
 }
 
@@ -154,6 +156,7 @@ NodeLink::Impl::RootPointer NodeLink::Impl::add_root(const RootOrder& order) {
   root->order.clear_followers();
   root->order.set_lease(without_log(earlier));
   root->earlier = earlier;
+  root->stats = earlier.finds();
   root->earlier.set_log(shortened(earlier.log()));
   root->result.emplace(executor_, caller_, order, [this, job] {
     if (running(job)) listener_.on_result_room(job, executor_.now());
@@ -195,7 +198,8 @@ NodeLink::Impl::RootPointer NodeLink::Impl::running(const Hash& job) const {
 }
 
 void NodeLink::Impl::take_stats(Root& root, const Stats& stats) {
-  root.stats = stats;
+  const Stats before = std::exchange(root.stats, stats);
+  keep_finds(before, root.stats);
   if (root.source == Source::kListed) root.source = Source::kChosen;
 }
 
@@ -264,6 +268,8 @@ void NodeLink::Impl::conclude(const Hash& job, Outcome::Kind kind, std::string_v
   if (!root) return;
   root->saving = true;
   take_stats(*root, stats);
+  // The program has come to its end, so no search was stopped.
+  if (kind != Outcome::CLUSTER_FAILURE) root->stats.clear_search();
   const bool joins_batch = root->batch && !root->batch->ending.ready();
   give_trace(*root, joins_batch ? std::string() : std::move(trace));
   Outcome outcome;
@@ -472,24 +478,17 @@ void NodeLink::report(const Hash& job, const Stats& stats, const Progress& progr
   }
 }
 
-void NodeLink::write_result(const Hash& job, std::string_view bytes) {
+std::optional<NodeLink::Refusal> NodeLink::write_result(const Hash& job, std::string_view bytes) {
   const Impl::RootPointer root = impl_->running(job);
-  if (!root || !root->result) return;
-  Blame blame = Blame::kCluster;
-  std::string message;
-  if (root->result->stream_bytes() + bytes.size() > kMaxResultBytes) {
-    message = fmt::format("{} of {} GiB", kLargeResultMessage, kMaxResultBytes >> 30);
-  } else {
-    try {
-      return root->result->append(bytes);
-    } catch (const Error& error) {
-      blame = Blame::kProgram;
-      message = error.what();
-    }
+  if (!root || !root->result) return std::nullopt;
+  if (root->result->stream_bytes() + bytes.size() > kMaxResultBytes)
+    return Refusal{Blame::kCluster, fmt::format("{} of {} GiB", kLargeResultMessage, kMaxResultBytes >> 30)};
+  try {
+    root->result->append(bytes);
+  } catch (const Error& error) {
+    return Refusal{Blame::kProgram, error.what()};
   }
-  impl_->executor_.after(
-      {}, [this, job] { impl_->listener_.stop_root(job, /*has_ended=*/true, impl_->executor_.now()); });
-  fail(job, blame, message, root->stats);
+  return std::nullopt;
 }
 
 bool NodeLink::result_has_room(const Hash& job) const {

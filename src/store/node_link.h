@@ -97,9 +97,13 @@ class NodeLink {
 
   // Sends the newest counters of a running job. Call it a few times a second.
   void report(const Hash& job, const Stats& stats, const Progress& progress);
-  // Appends to the result, in pieces of any size. Stop evaluating the result while there is no room. A
-  // result that passes kMaxResultBytes or misuses a file fails the job, and stop_root follows.
-  void write_result(const Hash& job, std::string_view bytes);
+  struct Refusal {
+    Blame blame;
+    std::string message;
+  };
+  // Appends to the result, in pieces of any size. Stop evaluating the result while there is no room. If it
+  // passes kMaxResultBytes or misuses a file, write no more, and fail the job with what this gives.
+  std::optional<Refusal> write_result(const Hash& job, std::string_view bytes);
   [[nodiscard]] bool result_has_room(const Hash& job) const;
   // Ends the job, so its heap can go at once. `trace` is Perfetto JSON of at most kMaxTraceBytes, and is
   // stored after the outcome, so that it delays nothing.

@@ -1,6 +1,8 @@
 // A run's counters on one node.
 #include <algorithm>
 #include <limits>
+#include <optional>
+#include <utility>
 
 #include "code/code_place.h"
 #include "graph/names/tables.h"
@@ -12,16 +14,39 @@
 namespace lazuli::worker {
 namespace {
 
-void describe_search(machine::Board& board, store::Stats& stats) {
+// Nothing if it has been given up.
+std::optional<store::SearchSoFar::Driver> as_driver(const sched::TaskRecord& task) {
+  if (task.is_root) return store::SearchSoFar::MAIN;
+  const bool is_demanded = sched::Tasks::urgency(task) == sched::Urgency::kDemanded;
+  if (task.attempter != nullptr) return store::SearchSoFar::ATTEMPT;
+  if (sched::Tasks::is_dormant(task))
+    return is_demanded ? std::optional(store::SearchSoFar::ATTEMPT) : std::nullopt;
+  return is_demanded ? store::SearchSoFar::DEMANDED : store::SearchSoFar::SPARK;
+}
+
+// Among searches with like drivers, the oldest is shown.
+void describe_searches(machine::Machine& machine, const sched::Tasks& tasks, store::Stats& stats) {
   stats.clear_found();
-  if (const std::optional<std::string> found = board.found()) stats.set_found(*found);
   stats.clear_search();
-  const std::optional<machine::Board::Outlook> outlook = board.outlook();
-  if (!outlook) return;
+  const machine::Board::Find find = machine.board().last_find();
+  stats.set_finds(find.number);
+  if (find.text) stats.set_found(*find.text);
+  if (tasks.root() != nullptr) stats.set_searches_ended(machine.task(tasks.root()->id).searches.ended);
+  if (!machine.board().has_been_used()) return;
+
+  std::optional<std::pair<store::SearchSoFar::Driver, uint64_t>> first;
+  for (const sched::TaskRecord* task : tasks.all()) {
+    const uint64_t id = machine.task(task->id).searches.outermost;
+    const auto driver = id == 0 ? std::nullopt : as_driver(*task);
+    if (driver && (!first || std::pair(*driver, id) < *first)) first.emplace(*driver, id);
+  }
+  if (!first) return;
+  const machine::Board::Outlook outlook = machine.board().outlook(first->second);
   store::SearchSoFar& search = *stats.mutable_search();
-  if (outlook->best_cost) search.set_best_cost(*outlook->best_cost);
-  if (outlook->lower_bound) search.set_lower_bound(*outlook->lower_bound);
-  if (outlook->best) search.set_best(*outlook->best);
+  search.set_driver(first->first);
+  if (outlook.best_cost) search.set_best_cost(*outlook.best_cost);
+  if (outlook.lower_bound) search.set_lower_bound(*outlook.lower_bound);
+  if (outlook.best) search.set_best(*outlook.best);
 }
 
 // See Note [Stakes].
@@ -42,7 +67,7 @@ void Evaluation::count(wire::Tally& tally) {
   store::Stats& stats = *tally.mutable_stats();
   stats.set_log(log_.text());
   stats.clear_notes();
-  describe_search(machine_.board(), stats);
+  describe_searches(machine_, scheduler_.tasks(), stats);
   global_heap_.set_wait_for_turns(timeline_.totals()[Activity::kWaitingForTurn]);
   const sched::TaskRecord* root = scheduler_.tasks().root();
   if (std::string note = global_heap_.standstill(root == nullptr ? std::nullopt : std::optional(root->id));

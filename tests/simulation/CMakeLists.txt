@@ -92,7 +92,7 @@ scripted_tests(progress SOURCES closure_test.cc progress_seeds_test.cc PARTS 3 C
 scripted_tests(race PARTS 2)
 scripted_tests(rollback SOURCES epochs_test.cc PARTS 4 COST 60 LABELS targets)
 scripted_tests(scheduling PARTS 3 LABELS quick targets)
-scripted_tests(search LABELS quick targets)
+scripted_tests(search SOURCES finds_test.cc nesting_test.cc LABELS quick targets)
 scripted_tests(spill PARTS 4 COST 60 LABELS targets)
 scripted_tests(spreading LABELS targets)
 scripted_tests(stored_data PARTS 2)

@@ -83,7 +83,7 @@ class SlowCluster : private ScratchVault, public Cluster {
 TEST(Race, AJobThatLosesBySpreadingHasNineTenthsOfOneNodesSpeed) {
   const Program program = losing("plain");
   const Duration alone = SlowCluster(program, {.nodes = 1}).finish();
-  for (const size_t nodes : {3, 8}) {
+  for (const size_t nodes : {3, 8, 12}) {
     SlowCluster cluster(program, {.nodes = nodes});
     EXPECT_LT(cluster.finish(), alone * 10 / 9);
     EXPECT_EQ(cluster.count("races_lost"), 1);
@@ -91,7 +91,7 @@ TEST(Race, AJobThatLosesBySpreadingHasNineTenthsOfOneNodesSpeed) {
     EXPECT_THAT(cluster.stats().notes(), Contains(HasSubstr("spreading did not pay")));
   }
   const ScopedSwitch no_race(policy::kRace, false), no_retreat(policy::kRetreat, false);
-  EXPECT_GT(SlowCluster(program, {.nodes = 8}).finish(), alone * 5 / 4);
+  EXPECT_GT(SlowCluster(program, {.nodes = 12}).finish(), alone * 5 / 4);
 }
 
 TEST(Race, TheLoserLeavesAllButItsRootIdle) {
@@ -170,6 +170,14 @@ INSTANTIATE_TEST_SUITE_P(Race, CopysAnswer,
                          testing::Values("state", "main", "selectors", "search", "table", "error", "loop",
                                          "chatty"),
                          [](const auto& kind) { return kind.param; });
+
+TEST(Race, TheCopysFindIsTheJobs) {
+  const Program program = Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/Finds.hs", {"after losing"});
+  SlowCluster cluster(program);
+  cluster.finish();
+  EXPECT_EQ(cluster.count("races_lost"), 1);
+  EXPECT_EQ(cluster.stats().found(), "seed 7");
+}
 
 TEST(Race, TheCopyReadsTheJobsInput) {
   Program program = losing("input", 100);

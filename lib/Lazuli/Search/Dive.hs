@@ -1,7 +1,7 @@
 {-# LANGUAGE BangPatterns #-}
 
 -- | A short, pure stretch of depth-first search. Only this calls the user's functions on nodes that are new.
-module Lazuli.Search.Dive (Problem (..), Todo (..), Limits (..), Dive (..), dive, fresh, below) where
+module Lazuli.Search.Dive (Problem (..), Todo (..), Limits (..), Dive (..), Found (..), dive, fresh, below) where
 
 import Lazuli.Search.Board (Key (..))
 
@@ -28,8 +28,11 @@ data Limits = Limits !Int !Int !Int
 -- | Both begin with the fuel left, and a cost that all nodes cut off by the ceiling are above.
 data Dive node
   = Closed !Int !Int
-  | -- | With the solution that it stopped at, if any, whose path begins among the siblings.
-    Stopped !Int !Int !(Maybe Key) ![Todo node]
+  | -- | With the solution that it stopped at, if any.
+    Stopped !Int !Int !(Maybe (Found node)) ![Todo node]
+
+-- | Its path begins among the siblings.
+data Found node = Found !Key node
 
 fresh :: Int -> [node] -> [Todo node]
 fresh _ [] = []
@@ -48,7 +51,7 @@ dive bound isSolution children = \(Limits limit top maxLevels) fuel0 ->
         | fuel == 0 || levels == 0 = Stopped fuel uncut Nothing (fresh index nodes)
         | cost > limit = next (fuel - 1) uncut
         | cost > top = next (fuel - 1) (min uncut (cost - 1))
-        | isSolution node = Stopped (fuel - 1) uncut (Just (Key cost [index])) (fresh (index + 1) rest)
+        | isSolution node = Stopped (fuel - 1) uncut (Just (Found (Key cost [index]) node)) (fresh (index + 1) rest)
         | otherwise = case spine kids of
             () -> case go (levels - 1) (fuel - 1) uncut cost 0 kids of
               Closed left cut -> next left cut
@@ -64,9 +67,9 @@ spine :: [a] -> ()
 spine [] = ()
 spine (_ : rest) = spine rest
 
-climb :: Int -> Int -> [node] -> Int -> Int -> Maybe Key -> [Todo node] -> Dive node
+climb :: Int -> Int -> [node] -> Int -> Int -> Maybe (Found node) -> [Todo node] -> Dive node
 {-# NOINLINE climb #-}
 climb index cost rest fuel uncut found todos =
   Stopped fuel uncut (fmap longer found) (below index cost todos ++ fresh (index + 1) rest)
   where
-    longer (Key own path) = Key own (index : path)
+    longer (Found (Key own path) node) = Found (Key own (index : path)) node

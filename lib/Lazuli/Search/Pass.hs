@@ -146,7 +146,7 @@ visit this@(Pass problem (Turn board number turnMicros maxDepth) top) before ind
       Failed -> solution (Key (parentCost scene) [index])
       Overdue -> postponed
       Stuck _ -> doubt (parentCost scene) (use (max (parentCost scene) (boundOf problem (nodes !! 0))))
-    solution key = continue (Just key) 1 siblings
+    solution key = continue (Just (Found key (head nodes))) 1 siblings
     doubt cost anyway = let key = doubtful (Key cost [index]) in if whole key `elem` needed problem then anyway else solution key
 
     -- A tie with the best solution can win only on its left, or above it.
@@ -154,13 +154,13 @@ visit this@(Pass problem (Turn board number turnMicros maxDepth) top) before ind
     isBeaten = any (\(Key cost _) -> parentCost scene > cost || (parentCost scene == cost && losesTies)) current
     limit = maybe maxBound (\(Key cost _) -> if losesTies then costBelow cost else cost) current
 
-    continue found next todos = case shareBest board (better current (fmap whole found)) of
+    continue found next todos = case shareBest board (better current (fmap (\(Found key _) -> whole key) found)) of
       !news -> showIfBest news found `pseq`
         (newsOf news current) {cutoff = cutoffBy found} <> explore this scene {known = news, fuel = next} todos
-    cutoffBy = maybe (cutoff unbegun) (\(Key cost path) -> Cutoff (costBelow cost) (depth scene + length path))
+    cutoffBy = maybe (cutoff unbegun) (\(Found (Key cost path) _) -> Cutoff (costBelow cost) (depth scene + length path))
     costBelow cost = max (minBound + 1) cost - 1
-    showIfBest (Just key@(Key _ path)) (Just found) | Just display <- showOf problem, whole found == key =
-      shareText board patienceMicros key (display (foldl ((!!) . childrenOf problem) (rootOf problem) (drop 1 path)))
+    showIfBest (Just key) (Just (Found own node)) | Just display <- showOf problem, whole own == key, not (isDoubtful key) =
+      shareText board patienceMicros key (display node)
     showIfBest _ _ = 0
     whole (Key cost path) = Key cost (reverse (trail scene) ++ path)
 

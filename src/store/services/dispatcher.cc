@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "store/batch.h"
+#include "store/finds.h"
 
 namespace lazuli::store {
 namespace {
@@ -28,6 +29,7 @@ Lease Dispatcher::Root::renewed_lease() const {
   const Stats newest = stats();
   renewed.set_cpu_seconds(cpu_seconds_of_all_runs(newest));
   renewed.set_log(newest.log());
+  *renewed.mutable_finds() = finds_of(newest);
   renewed.set_goes_back(counter(newest, "rollbacks") > static_cast<double>(lease.rollbacks()));
   if (lease.is_over()) return renewed;
   renewed.set_earlier_seconds(std::max(lease.earlier_seconds(), report.stats().run_seconds()));

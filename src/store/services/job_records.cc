@@ -49,7 +49,7 @@ JobView job_in(View view, const Hash& job) {
 }
 
 Stats stats_of(const Lease& lease) {
-  Stats stats;
+  Stats stats = lease.finds();
   const uint64_t rollbacks = lease.rollbacks() + (lease.goes_back() ? 1 : 0);
   stats.set_restarts(lease.starts() - 1 - rollbacks);
   stats.set_run_seconds(lease.earlier_seconds());

@@ -37,5 +37,37 @@ TEST(BoardNews, ASolutionThatFitsNoNoticeHoldsUpNoOtherNews) {
   EXPECT_EQ(other.offer(2, ""), "");
 }
 
+// As Lazuli.Search.Board packs them.
+std::string packed(std::initializer_list<int64_t> words) {
+  std::string bytes;
+  for (const int64_t word : words) {
+    for (int shift = 56; shift >= 0; shift -= 8)
+      bytes.push_back(static_cast<char>((word ^ INT64_MIN) >> shift));
+  }
+  return bytes;
+}
+
+TEST(Board, ADoubtfulKeyHidesNoSolution) {
+  Board board({});
+  board.offer(1, packed({50, 0, 1}));
+  board.offer(1, packed({40, 0, 2, -1}));
+  EXPECT_EQ(board.outlook(1).best_cost, 50);
+}
+
+TEST(Board, InnerSearchesDoNotCrowdOutTheOneThatIsShown) {
+  Board board({});
+  board.offer(1, packed({50, 0, 1}));
+  board.outlook(1);
+  for (uint64_t inner = 2; inner < 10'000; ++inner) board.offer(inner, "");
+  EXPECT_EQ(board.outlook(1).best_cost, 50);
+}
+
+TEST(Board, ASearchInOrderLeavesTheLastFind) {
+  Board board({.is_in_order = true});
+  board.offer(Board::kFinds, packed({-3, 0}));
+  board.close(board.open());
+  EXPECT_EQ(board.last_find().number, 3);
+}
+
 }  // namespace
 }  // namespace lazuli::machine
