@@ -24,7 +24,7 @@ BUILD_PACKAGES := clang-19 cmake libabsl-dev libasio-dev libcli11-dev libfmt-dev
 TEST_PACKAGES := btrfs-progs gcc ghc iproute2 mount nftables procps python3-pip python3-pytest python3-pytest-xdist spin \
   chromium chromium-driver python3-selenium \
   lld-19 wasi-libc libclang-rt-19-dev-wasm32 libc++-19-dev-wasm32 libc++abi-19-dev-wasm32
-LINT_PACKAGES := clang-format-19 clang-tidy-19 flake8 git mypy shellcheck
+LINT_PACKAGES := clang-format-19 clang-tidy-22 flake8 git mypy shellcheck
 SANITIZE_PACKAGES := libclang-rt-19-dev
 GHC_PACKAGES := ghc libghc-parallel-dev
 

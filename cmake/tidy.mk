@@ -6,5 +6,5 @@ OBJECTS := $(shell ninja -C $(BUILD) -t inputs lazuli | grep -E '^src/.*\.cc\.o$
 all: $(OBJECTS:%=$(BUILD)/%.tidy)
 
 $(BUILD)/%.tidy: $(BUILD)/% .clang-tidy
-	@clang-tidy-19 --quiet --extra-arg=-fno-caret-diagnostics -p $(BUILD) $(shell echo $* | sed -E 's,CMakeFiles/[^/]*/,,; s,\.o$$,,')
+	@clang-tidy-22 --quiet --extra-arg=-fno-caret-diagnostics -p $(BUILD) $(shell echo $* | sed -E 's,CMakeFiles/[^/]*/,,; s,\.o$$,,')
 	@touch $@

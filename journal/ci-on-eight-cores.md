@@ -24,6 +24,7 @@ cores each, which on eight cores means two workers, and 37 minutes for `cluster`
 | A worker for each of three quarters of the cores, with the other tests beside them at a low priority | Chosen. It is the crowding that was measured |
 | The sanitizers leave `.ci/run`, and are run on 32 cores before a release | Chosen. They repeat tests that CI runs, and are a third of the cost |
 | clang-tidy keeps a stamp for each object | Chosen. It saves nothing from cold, but a second run checks only what changed |
+| clang-tidy 22 for 19, with the same list of checks | Chosen. It does not walk the system's headers, so a file of the store takes 7 s against 20 |
 | Leave out the costliest tests | Not needed. The campaign is 18 minutes of processor time, and no other is over 5 |
 | Drop clang-tidy's costliest checks | The profile is flat: no check has over 7% |
 | `clangd --check`, which skips the system's headers | 4 s a file against 20, but it missed a use after a move |
