@@ -22,6 +22,7 @@ These cited commits are no longer in the repository: 070e5a6b, 09292ce0, 0add28a
 | [Constant branches](constant-branches.md) | A choice between constants is worked on once for each |
 | [Tasks and values](tasks-and-values.md) | The layout of values, and the life of a task on one node |
 | [Collector](collector.md) | The nursery's size, dead thunks that keep streams alive, and the copy loop |
+| [Room by age](room-by-age.md) | Nodes and the queue share memory by one order and one count, and rows take turns |
 | [Transport](transport.md) | The evaluator reads its own sockets, at a signal |
 | [Workers](workers.md) | A confined process for each run, what its messages cost, and how cores are granted |
 | [Failure detection](failure-detection.md) | Heartbeats to watched peers only, with a deadline that stretches |

@@ -31,7 +31,16 @@ bool transfer(auto call, const Descriptor& file, auto* data, size_t bytes, size_
   return true;
 }
 
-bool may_pass(int error) { return error == ENOSPC || error == EDQUOT || error == EIO || error == ENOENT; }
+size_t reserved_bytes(const struct statfs& system) {
+  return std::min(system.f_blocks * system.f_frsize / kReservedParts, kMostReservedBytes);
+}
+
+// What a run could take if it were alone.
+size_t capacity_bytes(const struct statfs& system) {
+  if (system.f_blocks == 0) return SIZE_MAX;
+  const size_t bytes = (system.f_blocks - (system.f_bfree - system.f_bavail)) * system.f_frsize;
+  return bytes - std::min(bytes, reserved_bytes(system));
+}
 
 Descriptor make_nameless_file(const std::filesystem::path& folder) {
   Descriptor file(open(folder.c_str(), O_TMPFILE | O_EXCL | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR));
@@ -85,23 +94,22 @@ Descriptor Disk::make_file(const std::filesystem::path& folder, size_t allowance
     permissions(folder, std::filesystem::perms::owner_all, error);
   }
   Descriptor file = make_nameless_file(folder);
-  if (!file.valid()) {
-    if (!error) error = {errno, std::generic_category()};
-    spdlog::warn("a job cannot spill to {}: {}", folder.string(), error.message());
-    if (!may_pass(error.value())) return {};
-    return make_full_file(std::min(allowance_bytes, longest.rlim_cur));
+  allowance_bytes = std::min(allowance_bytes, longest.rlim_cur);
+  if (struct statfs system{}; file.valid() && fstatfs(file.get(), &system) == 0) {
+    if (system.f_type == TMPFS_MAGIC) return {};
+    if (ftruncate(file.get(), static_cast<off_t>(std::min(allowance_bytes, capacity_bytes(system)))) == 0)
+      return file;
+    if (errno == EFBIG) return {};
   }
-  struct statfs system{};
-  if (fstatfs(file.get(), &system) != 0 || system.f_type == TMPFS_MAGIC) return {};
-  const size_t bytes = std::min({allowance_bytes, longest.rlim_cur, system.f_blocks * system.f_frsize});
-  if (ftruncate(file.get(), static_cast<off_t>(bytes)) != 0) return {};
-  return file;
+  if (!error) error = {errno, std::generic_category()};
+  spdlog::warn("a job cannot spill to {}: {}", folder.string(), error.message());
+  return make_full_file(allowance_bytes);
 }
 
 Disk::Disk(Descriptor file) : file_(std::move(file)) {
   if (!file_.valid()) return;
   allowance_bytes_ = std::max<off_t>(lseek(file_.get(), 0, SEEK_END), 0) / kBlockBytes * kBlockBytes;
-  add_room({0, allowance_bytes_});
+  room_bytes_ = free_[0] = allowance_bytes_;
 }
 
 std::optional<Disk::Extent> Disk::write(std::string_view bytes) {
@@ -133,25 +141,50 @@ std::shared_ptr<void> Disk::freeze() {
           }};
 }
 
+void Disk::trim() {
+  constexpr size_t kUsedPerIdle = 4;
+  constexpr size_t kLeastHoleBytes = size_t{64} << 10;
+  const std::scoped_lock lock(mutex_);
+  if (idle_bytes_ < std::max(kLeastHoleBytes, (allowance_bytes_ - room_bytes_) / kUsedPerIdle)) return;
+  idle_bytes_ = 0;
+  for (const auto& [offset, bytes] : free_) {
+    if (bytes >= kLeastHoleBytes && fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                              static_cast<off_t>(offset), static_cast<off_t>(bytes)) == 0)
+      grown_bytes_ = std::min(grown_bytes_, offset);
+  }
+}
+
+bool Disk::grows_by_taking(size_t bytes) const {
+  for (const auto& [offset, length] : free_) {
+    if (length >= bytes) return offset + bytes > grown_bytes_;
+    bytes -= length;
+  }
+  return true;
+}
+
+// Others that take under half of the reserve are counted as a part of it. So on a disk that holds little
+// else, a run gets its whole allowance, and one that leaks fails instead of waiting.
 bool Disk::has_spare_room(size_t bytes) const {
   struct statfs system{};
   if (fstatfs(file_.get(), &system) != 0) return false;
-  const bool has_no_size = system.f_blocks == 0;
-  return has_no_size ||
-         system.f_bavail >= bytes / system.f_frsize + std::min(system.f_blocks / kReservedParts,
-                                                               kMostReservedBytes / system.f_frsize);
+  const size_t free_bytes = system.f_bavail * system.f_frsize;
+  const size_t reserve_bytes = reserved_bytes(system);
+  if (system.f_blocks == 0 || free_bytes >= bytes + reserve_bytes) return true;
+  const size_t taken_bytes = (system.f_blocks - system.f_bfree) * system.f_frsize;
+  return free_bytes >= bytes &&
+         taken_bytes <= allowance_bytes_ - room_bytes_ + idle_bytes_ + reserve_bytes / 2;
 }
 
 // From the start of the file, so that it grows no more than it must.
 Disk::Ranges Disk::take(size_t bytes) {
   const std::scoped_lock lock(mutex_);
-  const bool grows = bytes + (allowance_bytes_ - grown_bytes_) > room_bytes_;
   if (bytes > room_bytes()) return {};
-  if (grows && !has_spare_room(bytes)) {
+  if (grows_by_taking(bytes) && !has_spare_room(bytes)) {
     ++refusals_;
     return {};
   }
   room_bytes_ -= bytes;
+  idle_bytes_ -= std::min(idle_bytes_, bytes);
   Ranges ranges;
   while (bytes > 0) {
     const auto [offset, length] = *free_.begin();
@@ -177,6 +210,7 @@ void Disk::give_back(const Ranges& ranges) {
 
 void Disk::add_room(Range range) {
   room_bytes_ += range.bytes;
+  idle_bytes_ += range.bytes;
   if (const auto next = free_.extract(range.offset + range.bytes)) range.bytes += next.mapped();
   auto before = free_.lower_bound(range.offset);
   if (before != free_.begin()) --before;

@@ -1,5 +1,6 @@
 #include "base/sandbox.h"
 
+#include <fcntl.h>
 #include <linux/seccomp.h>
 #include <sched.h>
 #include <seccomp.h>
@@ -50,6 +51,7 @@ void add_rules(scmp_filter_ctx rules) {
   // See base/shared_pages.h.
   allow(SCMP_SYS(mmap), {{3, SCMP_CMP_MASKED_EQ, MAP_SHARED, 0}});
   allow(SCMP_SYS(madvise), {{2, SCMP_CMP_LT, MADV_HWPOISON}});
+  allow(SCMP_SYS(fallocate), {{1, SCMP_CMP_EQ, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE}});
   allow(SCMP_SYS(clone), {{0, SCMP_CMP_MASKED_EQ, ~kCloneFlags, 0}});
   allow(SCMP_SYS(prctl), {{0, SCMP_CMP_EQ, PR_SET_NAME}});
   allow(SCMP_SYS(prctl), {{0, SCMP_CMP_EQ, PR_SET_PDEATHSIG}, {1, SCMP_CMP_EQ, SIGKILL}});

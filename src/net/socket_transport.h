@@ -57,7 +57,7 @@ struct SocketOptions {
   // Where others reach it, if that is not where it listens. It is then self().
   std::optional<Address> advertise;
   // Raise it with any incompatible change to any message.
-  uint32_t wire_version = 15;
+  uint32_t wire_version = 16;
 };
 
 struct TransportCounters {

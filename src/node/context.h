@@ -73,6 +73,10 @@ struct Context {
   Workshop& workshop;
   // What other jobs leave a run of the node's memory.
   std::function<size_t(RunId)> room_bytes;
+  // Has the jobs that are older than a run measure themselves, and tells whether all have. See Note
+  // [Appeals].
+  std::function<void(RunId, Time)> measure_older;
+  std::function<bool(RunId)> are_older_measured;
   // What all jobs leave a copy that uses so much. See Note [The race].
   std::function<size_t(size_t used_bytes)> room_for_copy;
   // The worker of a root has ended by the job's own doing.

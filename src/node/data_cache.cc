@@ -124,6 +124,12 @@ void DataCache::save(const Name& name, const std::string& bytes) {
   }
 }
 
+// The job tries again in a moment, and the node must not stand still meanwhile.
+void DataCache::give_way() {
+  constexpr int kMostFiles = 256;
+  for (int count = 0; count < kMostFiles && !files_.empty(); ++count) remove(files_.front().name);
+}
+
 void DataCache::add(const File& file) {
   by_name_[file.name] = files_.insert(files_.end(), file);
   bytes_ += file.bytes;

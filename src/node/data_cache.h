@@ -38,6 +38,8 @@ class DataCache {
   // For chunks from and to other nodes. The second keeps the bytes, and returns true, if they match the hash.
   std::optional<std::string> find(const store::DataVersion& data, const std::string& hash);
   bool accept(const store::DataVersion& data, const std::string& hash, const std::string& bytes);
+  // The disk has refused what a job must spill. It removes the files that were used longest ago.
+  void give_way();
 
  private:
   using Name = std::pair<Hash, Hash>;  // The data's folder, and the chunk's hash.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "node/tally.h"
+#include "store/limits.h"
 #include "store/row_ids.h"
 #include "worker/seam.h"
 
@@ -18,6 +19,7 @@ constexpr Duration kLeastAgeToHandOver = 100ms;
 // The worker hears of a change in its room once it is this part of the whole.
 constexpr size_t kRoomNewsParts = 256;
 constexpr Duration kRoomInterval = 20ms;
+constexpr Duration kLongestAppeal = 10s;
 constexpr Duration kLongestWaitForCounters = 2s;
 
 // A run keeps to its limit by itself, but needs room for garbage, copies, nurseries and snapshots besides.
@@ -164,6 +166,7 @@ Time Job::serve_worker(Time& now) {
     has_new_orders_ = false;
     next = worker_->serve(now);
     hear_worker(now);
+    next = std::min(next, answer_appeal(now));
     if (tree_.state() == JobTree::State::kRunning) gathering_.step(now);
     if (!is_running() || !gathering_.loading().has_begun()) continue;
     for (net::Message& message : early_.take()) {
@@ -231,11 +234,7 @@ void Job::on_notice(wire::Notice& notice, Time now) {
     case wire::Notice::kWantsInput:
       return input_.fetch(notice.wants_input());
     case wire::Notice::kMemory:
-      memory_ = notice.memory();
-      // Younger jobs give way to this claim.
-      memory_.set_used_bytes(std::min(memory_.used_bytes(), 2 * context_.settings.memory_limit_bytes));
-      if (is_running()) follow_room(now);
-      return;
+      return take_memory(notice.memory(), now);
     case wire::Notice::kSnapshot:
       return gathering_.on_notice(*notice.mutable_snapshot());
     case wire::Notice::kCounted:
@@ -259,9 +258,44 @@ void Job::on_notice(wire::Notice& notice, Time now) {
   throw Error("it gave a senseless notice");
 }
 
+void Job::take_memory(const wire::Notice::Memory& memory, Time now) {
+  const wire::Notice::Memory before = std::exchange(memory_, memory);
+  // Younger jobs give way to this claim.
+  memory_.set_used_bytes(std::min(memory_.used_bytes(), 2 * context_.settings.memory_limit_bytes));
+  if (!is_running()) return;
+  if (memory.disk_refusals() > before.disk_refusals()) context_.data.give_way();
+  if (memory.appeals() > before.appeals()) {
+    appeal_ends_at_ = now + kLongestAppeal;
+    context_.measure_older(run_, now);
+  }
+  follow_room(now);
+}
+
+void Job::measure(Time now) {
+  if (is_measuring()) return;
+  ++measures_ordered_;
+  wire::Order measure;
+  measure.mutable_measure();
+  order(measure, now);
+}
+
+Time Job::answer_appeal(Time now) {
+  if (appeal_ends_at_ == kNever || !is_running()) return kNever;
+  if (now < appeal_ends_at_ && !context_.are_older_measured(run_)) return now + kRoomInterval;
+  appeal_ends_at_ = kNever;
+  follow_room(now);
+  wire::Order answer;
+  answer.mutable_room_is_measured();
+  order(answer, now);
+  return kNever;
+}
+
+// It always hears when it has all that it may use, since a want of memory is then final.
 bool Job::is_new_room(size_t room_bytes) const {
   const auto [least, most] = std::minmax(room_bytes, room_bytes_);
-  return most - least > most / kRoomNewsParts;
+  const size_t whole_bytes =
+      store::uncrowded_bytes(context_.settings.memory_limit_bytes, spec_.limits().memory_bytes());
+  return most - least > most / kRoomNewsParts || (room_bytes_ < whole_bytes && room_bytes >= whole_bytes);
 }
 
 void Job::follow_room(Time now) {
@@ -474,9 +508,9 @@ void Job::take_count(wire::Notice::Counted& counted, Time now) {
   tally_.mutable_progress()->set_nodes_working(lately > Duration{} || has_copy() ? 1 : 0);
   // A crowd on another node excuses a run only if something of the run was ended there.
   tally_.mutable_progress()->set_crowded_bytes(tree_.is_root() ? crowded_bytes_ : ran_short_at_bytes_);
-  // The worker sets it while it waits for a full disk. It cannot be doing that if it evaluates.
-  const bool waits_for_disk = tally_.progress().waits_for_store() && lately == Duration{};
-  tally_.mutable_progress()->set_waits_for_store(waits_for_disk || counted.is_held_up() ||
+  // The worker sets it while it waits for a full disk, or for a node that does not answer.
+  tally_.mutable_progress()->set_waits_for_store(tally_.progress().waits_for_store() ||
+                                                 counted.is_held_up() ||
                                                  context_.store.is_awaited(Hash::from_bytes(spec_.job())));
   machine_use_.count(context_.settings.machine_id, tally_);
   const auto [own_bytes, childrens_bytes] = worker_->footprint();

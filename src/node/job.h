@@ -59,6 +59,10 @@ class Job {
   // `crowded_bytes` is `room_bytes` if other jobs hold much of the memory, and otherwise 0.
   void note_neighbours(size_t room_bytes, size_t crowded_bytes, MachineUse::Shortage shortage);
 
+  // These two are for Note [Appeals].
+  void measure(Time now);
+  [[nodiscard]] bool is_measuring() const { return is_running() && memory_.measures() < measures_ordered_; }
+
   // Takes no more work from other nodes.
   virtual void drain(Time now);
   // Ends this node's part at once, and tells the nodes that may depend on it.
@@ -144,6 +148,9 @@ class Job {
   void tell_loss(const net::Peer& peer, Time now);
   [[nodiscard]] bool is_new_room(size_t room_bytes) const;
   void follow_room(Time now);
+  void take_memory(const wire::Notice::Memory& memory, Time now);
+  // Returns when to call it again.
+  Time answer_appeal(Time now);
   Time serve_copy(Time& now);
   void take_count(wire::Notice::Counted& counted, Time now);
   void send_gone(const net::Peer& to);
@@ -190,6 +197,8 @@ class Job {
   size_t ran_short_at_bytes_ = 0;  // What that was when a task or the run last ended here.
   uint64_t rooms_ordered_ = 0;
   uint64_t shortages_seen_ = 0;
+  uint64_t measures_ordered_ = 0;
+  Time appeal_ends_at_ = kNever;  // Even if an older job has not answered.
   MachineUse machine_use_;
   bool is_draining_ = false;
   bool is_worker_idle_ = false;

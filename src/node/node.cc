@@ -12,9 +12,6 @@ namespace lazuli::node {
 namespace {
 
 constexpr size_t kEndedRunsKept = 4096;
-constexpr size_t kLeastRoomParts = 4;
-// A neighbour that takes less than one part in so many excuses no want of memory.
-constexpr size_t kNoticeableParts = 16;
 constexpr size_t kMaxEarlyMessages = 512;
 
 std::filesystem::path folder(const Settings& settings, const std::string& name) {
@@ -44,6 +41,8 @@ Node::Node(net::Transport& transport, Settings settings, sched::Clock& clock, Wo
                cores_,
                workshop,
                [this](RunId run) { return room_for(*jobs_.at(run)); },
+               std::bind_front(&Node::measure_older, this),
+               std::bind_front(&Node::are_older_measured, this),
                std::bind_front(&Node::room_for_copy, this),
                std::bind_front(&Node::tell_of_crash, this)},
       last_crash_(settings_.previous_crash) {}
@@ -188,7 +187,8 @@ store::NodeUse Node::use() const {
                      .kills_at_start = settings_.kills_at_start,
                      .is_preemptible = settings_.is_preemptible,
                      .has_snapshots_folder = vault_.is_shared(),
-                     .disk_bytes = settings_.disk_bytes};
+                     .disk_bytes = settings_.disk_bytes,
+                     .tenants = tenants()};
   for (const auto& [run, job] : jobs_) {
     use.busy += job->busy_time();
     use.live_bytes += job->used_bytes();
@@ -199,6 +199,10 @@ store::NodeUse Node::use() const {
 void Node::on_user_breadth(const Hash& job, double breadth) {
   if (const auto found = roots_.find(job); found != roots_.end())
     cores_.set_breadth(found->second->run_id(), breadth);
+}
+
+void Node::on_node_freed(const Hash& job, const net::Peer& node, Time now) {
+  if (const auto found = roots_.find(job); found != roots_.end()) found->second->on_node_freed(node, now);
 }
 
 void Node::on_result_room(const Hash& job, Time now) {
@@ -232,55 +236,6 @@ void Node::tell_of_crash(const store::Crash& crash) {
   store::Executor executor;
   store::Rpc rpc(transport_, executor);
   for (const net::Address& replica : settings_.replicas) rpc.notify(net::Peer::any_at(replica), request);
-}
-
-// A job may use what older jobs leave, whoever's they are: when they do not all fit, the one that has done
-// least gives way. A small part is any job's.
-size_t Node::room_for(Job& job) const {
-  const size_t limit_bytes = settings_.memory_limit_bytes;
-  size_t older_bytes = 0;
-  size_t largest_older_bytes = 0;
-  size_t younger_bytes = 0;
-  for (const auto& [run, other] : jobs_) {
-    if (std::pair(other->start(), run) < std::pair(job.start(), job.run_id())) {
-      older_bytes += other->used_bytes();
-      largest_older_bytes = std::max(largest_older_bytes, other->used_bytes());
-    } else if (other.get() != &job) {
-      younger_bytes += other->used_bytes();
-    }
-  }
-  size_t room_bytes = std::max(limit_bytes - std::min(limit_bytes, older_bytes),
-                               limit_bytes / kLeastRoomParts / jobs_.size());
-  const uint64_t uncrowded_bytes = store::uncrowded_bytes(limit_bytes, job.spec().limits().memory_bytes());
-  bool is_crowded = room_bytes < uncrowded_bytes;
-  MachineUse::Shortage shortage;
-  // One that has just spilled is small only for the moment, and plans its next round by its room.
-  const bool is_large = job.used_bytes() >= kSmallJobBytes;
-  if ((is_large || job.has_been_large()) && settings_.free_memory) {
-    const FreeMemory free = settings_.free_memory();
-    // A major collection needs as much again as is live. That is kept free for an older job too.
-    const size_t reach_bytes = job.used_bytes() + free.bytes() + younger_bytes;
-    const size_t reserve_bytes =
-        largest_older_bytes > reach_bytes / kNoticeableParts ? largest_older_bytes : 0;
-    const size_t own_bytes =
-        std::max((reach_bytes - std::min(reach_bytes, reserve_bytes)) / 2, kSmallJobBytes);
-    is_crowded = is_crowded || (reserve_bytes > 0 && own_bytes < uncrowded_bytes);
-    room_bytes = std::min({room_bytes, is_large ? reach_bytes / 2 : own_bytes, own_bytes});
-    if (room_bytes < uncrowded_bytes && free.is_short()) shortage = {free.lacking_bytes(), room_bytes};
-  }
-  job.note_neighbours(room_bytes, is_crowded ? room_bytes : 0, shortage);
-  return room_bytes;
-}
-
-// No job's room depends on a copy, so it keeps well clear of the machine's end too.
-size_t Node::room_for_copy(size_t used_bytes) const {
-  constexpr size_t kMachineParts = 4;
-  size_t taken_bytes = 0;
-  for (const auto& [run, job] : jobs_) taken_bytes += job->used_bytes() + job->copy_bytes();
-  const size_t limit_bytes = settings_.memory_limit_bytes;
-  const size_t room_bytes = limit_bytes - std::min(limit_bytes, taken_bytes - used_bytes);
-  if (used_bytes < kSmallJobBytes || !settings_.free_memory) return room_bytes;
-  return std::min(room_bytes, (used_bytes + settings_.free_memory().bytes()) / kMachineParts);
 }
 
 void Node::remove_finished_jobs() {

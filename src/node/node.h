@@ -57,6 +57,7 @@ class Node : public net::Process, private store::NodeLink::Listener {
   void on_trace_wanted(const Hash& job, Time now) override;
   [[nodiscard]] store::NodeUse use() const override;
   void on_user_breadth(const Hash& job, double breadth) override;
+  void on_node_freed(const Hash& job, const net::Peer& node, Time now) override;
   void on_weights(const store::Weights& weights) override { cores_.set_weights(weights); }
   void on_result_room(const Hash& job, Time now) override;
 
@@ -69,9 +70,13 @@ class Node : public net::Process, private store::NodeLink::Listener {
   Job& add(RunId run, std::unique_ptr<Job> job);
   void remove_finished_jobs();
   [[nodiscard]] bool does_a_job_owe_snapshot() const;
-  // Also tells the job whether it is crowded.
+
+  // These are in node_room.cc. The first also tells the job whether it is crowded.
   size_t room_for(Job& job) const;
   [[nodiscard]] size_t room_for_copy(size_t used_bytes) const;
+  void measure_older(RunId run, Time now);
+  [[nodiscard]] bool are_older_measured(RunId run) const;
+  [[nodiscard]] std::vector<store::NodeState::Tenant> tenants() const;
 
   Settings settings_;
   net::Transport& transport_;

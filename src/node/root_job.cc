@@ -31,10 +31,6 @@ constexpr Duration kFirstPulse = 50ms;
 constexpr int kWavePulses = 16;
 // Each pulse brings the timelines one level up the tree.
 constexpr int kPulsesForTrace = 10;
-// Behind a cut link a node stays a member, so the store cannot tell for how long it has been away. Between
-// two of these waits, two runs have waited 30 s for it, which comes to as long as the store would wait.
-// So do the runs that wait for a full disk.
-constexpr uint32_t kMostWaits = 5;
 constexpr size_t kMostCauseBytes = 400;
 
 wire::Spec make_spec(const store::RootOrder& order, const code::Executable& executable) {
@@ -45,6 +41,7 @@ wire::Spec make_spec(const store::RootOrder& order, const code::Executable& exec
   spec.set_is_frugal(order.is_frugal());
   spec.set_is_in_order(order.is_in_order());
   spec.set_may_crawl(order.is_frugal() || order.waits_for_nodes() > 0);
+  spec.set_first_start(order.first_start());
   spec.set_user(order.user());
   *spec.mutable_arguments() = order.arguments();
   *spec.mutable_limits() = order.limits();
@@ -57,6 +54,17 @@ wire::Spec make_spec(const store::RootOrder& order, const code::Executable& exec
   return spec;
 }
 
+std::set<net::Peer> full_nodes_of(const store::RootOrder& order) {
+  std::set<net::Peer> nodes;
+  for (const std::string& node : order.full_nodes()) nodes.insert(net::Peer::from_bytes(node));
+  return nodes;
+}
+
+std::vector<net::Peer> without(std::vector<net::Peer> members, const std::set<net::Peer>& full_nodes) {
+  std::erase_if(members, [&](const net::Peer& node) { return full_nodes.contains(node); });
+  return members;
+}
+
 // A later run replaces an earlier one wherever that still runs, and may need any node's memory or files. Each
 // wave would give a memo table's keys other owners, which would not know what is under way or done.
 sched::Roster first_roster(const Context& context, const store::RootOrder& order,
@@ -65,7 +73,8 @@ sched::Roster first_roster(const Context& context, const store::RootOrder& order
       order.earlier_starts() == 0 && !order.resumes() && !executable.mentions("Control.Parallel.Memo.");
   if (has_waves) return {context.transport.self(), context.members, context.settings.waves.first_nodes};
   return {context.transport.self(),
-          sched::Members(Quarantine(order.lessons(), now).admit(context.members.all(), now))};
+          sched::Members(without(Quarantine(order.lessons(), now).admit(context.members.all(), now),
+                                 full_nodes_of(order)))};
 }
 
 // Sparks can need more memory than the program does, even those that have ended, and so can the attempts of a
@@ -88,8 +97,8 @@ RootJob::RootJob(const Context& context, RunId run, const store::RootOrder& orde
       job_(Hash::from_bytes(order.job())),
       shared_executable_(std::move(executable)),
       largest_node_bytes_(order.largest_node_bytes()),
+      full_nodes_(full_nodes_of(order)),
       usual_(order.usual()),
-      waits_for_nodes_(order.waits_for_nodes()),
       is_excused_(order.is_excused()),
       was_narrow_(order.was_narrow()),
       restart_cause_(order.restart_cause()),
@@ -102,7 +111,7 @@ RootJob::RootJob(const Context& context, RunId run, const store::RootOrder& orde
       director_(context, order, mutable_spec(), tree(), gathering()),
       race_(context, run, order, spec(), tree()) {
   context.blocks.open(run, job_, split_hashes(spec().blocks()), 0, {});
-  count_members(tree().roster().whole_size());
+  count_members(tree().roster().whole_size() + full_nodes_.size());
 }
 
 void RootJob::on_loaded(Time now) {
@@ -137,6 +146,11 @@ Time RootJob::serve(Time& now) {
 Time RootJob::direct_snapshots(Time now) {
   if (tree().state() != JobTree::State::kRunning || is_over()) return kNever;
   const Time next = std::min({director_.step(now, is_running()), parted_by_, next_release_});
+  if (!full_nodes_.empty() && director_.lacks_room()) {
+    full_nodes_.clear();
+    on_members(context().members.all(), now);
+    return now;
+  }
   if (next_release_ != kNever && (now >= next_release_ || director_.lacks_room())) {
     if (director_.lacks_room()) quarantine_.lift();
     next_release_ = quarantine_.next_release(now);
@@ -309,9 +323,13 @@ void RootJob::on_result_room(Time now) {
 
 void RootJob::on_members(std::span<const net::Peer> members, Time now) {
   count_members(members.size());
-  tree().update_roster(quarantine_.admit(members, now));
+  tree().update_roster(without(quarantine_.admit(members, now), full_nodes_));
   pulse_interval_ = kNewsInterval;
   follow_roster({}, now);
+}
+
+void RootJob::on_node_freed(const net::Peer& node, Time now) {
+  if (full_nodes_.erase(node) > 0) on_members(context().members.all(), now);
 }
 
 void RootJob::cancel(Time now) {
@@ -402,7 +420,7 @@ bool RootJob::is_troubled(const store::Stats& stats) const {
 
 bool RootJob::is_smaller_than(uint64_t node_bytes) {
   return context().settings.memory_limit_bytes <
-         store::uncrowded_bytes(node_bytes, spec().limits().memory_bytes());
+         store::uncrowded_bytes(store::nearly(node_bytes), spec().limits().memory_bytes());
 }
 
 // The one place that decides whether "out of memory" is stored. docs/memory.md has the same rows.
@@ -424,8 +442,13 @@ bool RootJob::reprieve(wire::Tally& tally, bool is_hindered) {
     progress.set_loss("a node's disk damaged what it had spilled");
     return start_again(tally);
   }
-  if (store::counter(stats, "disks_full") > 0 && waits_for_nodes_ < kMostWaits) {
-    progress.set_loss("a node's disk was full");
+  if (store::counter(stats, "disks_full") > 0) {
+    progress.set_loss("a node's disk was full, or could not be written");
+    return queue(/*awaits_nodes=*/true);
+  }
+  // Its snapshot is not to blame.
+  if (store::counter(stats, "unanswered_deposits") > 0 && director_.is_restored()) {
+    progress.set_loss("it ran out of memory while nodes were away");
     return queue(/*awaits_nodes=*/true);
   }
   if (blame_recovery(tally, is_hindered)) return true;
@@ -438,6 +461,11 @@ bool RootJob::reprieve(wire::Tally& tally, bool is_hindered) {
   const uint64_t own_bytes = spec().limits().memory_bytes();
   const bool uses_peers =
       spec().is_frugal() || own_bytes == 0 || own_bytes > context().settings.memory_limit_bytes;
+  if (uses_peers && !was_narrow_ && !full_nodes_.empty() && store::counter(stats, "spilled_bytes") > 0) {
+    progress.set_loss("it ran out of memory without the nodes that older jobs had filled");
+    progress.set_needs_every_node(true);
+    return queue(/*awaits_nodes=*/true);
+  }
   const bool lacks_nodes = (uses_peers && has_lacked_nodes(stats)) || is_smaller_than(usual_.node_bytes());
   if (lacks_nodes) progress.set_loss("it ran out of memory while nodes were away");
   return (lacks_nodes || is_excused_ || ending_.value().was_crawling) && queue(/*awaits_nodes=*/true);
@@ -480,7 +508,7 @@ void RootJob::count_members(size_t members) {
 
 bool RootJob::has_lacked_nodes(const store::Stats& stats) const {
   return has_lacked_members_ || (tree().has_spread() && !tree().roster().is_whole()) ||
-         (store::counter(stats, "unanswered_deposits") > 0 && waits_for_nodes_ < kMostWaits);
+         store::counter(stats, "unanswered_deposits") > 0;
 }
 
 void RootJob::explain_losses(store::Stats& stats) const {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <span>
 
 #include "code/executable.h"
@@ -28,6 +29,8 @@ class RootJob : public Job {
   [[nodiscard]] bool owes_snapshot() const override { return is_handing_over_ && !is_over(); }
 
   void on_members(std::span<const net::Peer> members, Time now);
+  // See Note [Room].
+  void on_node_freed(const net::Peer& node, Time now);
   void on_result_room(Time now);
   void on_limit(const std::string& message, Time now);
   void on_snapshot_wanted() { director_.part(); }
@@ -79,9 +82,9 @@ class RootJob : public Job {
   const code::Executable& executable_ = *shared_executable_;
 
   uint64_t largest_node_bytes_;
-  // These four are for Note [Nodes that are away].
+  std::set<net::Peer> full_nodes_;  // It leaves them out: see Note [Room].
+  // These three are for Note [Nodes that are away].
   store::Capacity usual_;
-  uint32_t waits_for_nodes_;
   bool is_excused_;
   bool has_lacked_members_ = false;
   bool was_narrow_;  // As in store::Lease.

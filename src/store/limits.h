@@ -48,8 +48,17 @@ inline constexpr size_t kMaxJobsOnNode = 3000;
 
 // A job that runs out of memory with this much room on a node fails. With less, it waits for its neighbours.
 inline constexpr uint64_t uncrowded_bytes(uint64_t node_bytes, uint64_t asked_bytes) {
-  return std::min(node_bytes / 16 * 15, asked_bytes == 0 ? node_bytes : asked_bytes);
+  return asked_bytes == 0 ? node_bytes : std::min(node_bytes, asked_bytes);
 }
+
+// What older jobs that hold so much leave a job. While that is little they take nothing from it. Otherwise a
+// job that leaks would never fail on a shared node, and one that needs a whole node would never run there.
+inline constexpr uint64_t room_beside(uint64_t older_bytes, uint64_t node_bytes) {
+  return older_bytes <= node_bytes / 16 ? node_bytes : node_bytes - std::min(node_bytes, older_bytes);
+}
+
+// A node with this much memory counts as no smaller. Machines of one make differ by a few pages.
+inline constexpr uint64_t nearly(uint64_t node_bytes) { return node_bytes - node_bytes / 256; }
 
 // A large cluster nearly always lacks a few of its nodes, and they add little.
 inline constexpr bool lacks_nodes(uint64_t nodes, uint64_t usual_nodes) {

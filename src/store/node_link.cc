@@ -56,6 +56,10 @@ void NodeLink::Impl::on_request(const Incoming& incoming) {
     rpc_.reply(incoming, reply);
   } else if (request.update_root().wants_snapshot()) {
     listener_.on_snapshot_wanted(Hash::from_bytes(request.update_root().job()));
+  } else if (request.update_root().freed_nodes_size() > 0) {
+    for (const std::string& node : request.update_root().freed_nodes())
+      listener_.on_node_freed(Hash::from_bytes(request.update_root().job()), net::Peer::from_bytes(node),
+                              executor_.now());
   } else if (request.has_update_root()) {
     const Hash job = Hash::from_bytes(request.update_root().job());
     if (running(job)) listener_.on_user_breadth(job, request.update_root().user_breadth());
@@ -117,6 +121,7 @@ NodeState NodeLink::Impl::measure() {
     state.set_busy_threads(std::round(kSteps * seconds(busy) / seconds(span)) / kSteps);
   state.set_memory_bytes(use.memory_limit_bytes);
   state.set_live_bytes(use.live_bytes);
+  state.mutable_tenants()->Assign(use.tenants.begin(), use.tenants.end());
   if (!use.crash.job().empty()) *state.mutable_crash() = use.crash;
   if (use.kills_at_start) *state.mutable_kills_at_start() = *use.kills_at_start;
   state.set_resident_bytes(use.resident_bytes / kStepBytes * kStepBytes);

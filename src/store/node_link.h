@@ -46,6 +46,7 @@ struct NodeUse {
   bool is_preemptible = false;
   bool has_snapshots_folder = false;
   size_t disk_bytes = 0;
+  std::vector<NodeState::Tenant> tenants;
 };
 
 class NodeLink {
@@ -67,6 +68,8 @@ class NodeLink {
     [[nodiscard]] virtual NodeUse use() const = 0;
     // RootOrder::user_breadth has changed.
     virtual void on_user_breadth(const Hash& /*job*/, double /*breadth*/) {}
+    // It need no longer leave out that one of RootOrder::full_nodes.
+    virtual void on_node_freed(const Hash& /*job*/, const net::Peer& /*node*/, Time /*now*/) {}
     virtual void on_weights(const Weights& /*weights*/) {}
     // The job is about to be cancelled, or held. The store waits until Progress::parting_seconds is 0.
     virtual void on_snapshot_wanted(const Hash& /*job*/) {}

@@ -49,7 +49,7 @@ Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Dis
       roster_(rpc_, peers_, ledger_),
       shares_(executor_, ledger_, merger_, quorum_, allowances_),
       code_(rpc_, peers_, quorum_, compiler),
-      dispatcher_(rpc_, peers_, ledger_, merger_, quorum_, roster_, code_, feeder_),
+      dispatcher_(rpc_, peers_, ledger_, merger_, quorum_, roster_, code_, feeder_, clock_),
       modules_(ledger_, merger_, quorum_, compiler),
       pushes_(ledger_, quorum_, {quorum_, executor_, random_}, code_, modules_, clock_),
       users_(executor_, random_, ledger_, merger_, quorum_, dispatcher_, pushes_, data_, allowances_),

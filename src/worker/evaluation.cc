@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "code/loader.h"
+#include "store/limits.h"
 #include "worker/wire.h"
 
 namespace lazuli::worker {
@@ -27,9 +28,12 @@ std::vector<std::string> file_names(const wire::Spec& spec) {
   return names;
 }
 
+// The guard measures in parts of a limit, down to a 256th. If one were 0, it would make room for ever.
+constexpr size_t kLeastLimitBytes = 256;
+
 size_t limit_of(const wire::Spec& spec, const Settings& settings) {
   const uint64_t asked_bytes = spec.limits().memory_bytes();
-  return asked_bytes == 0 ? settings.memory_limit_bytes : std::min(asked_bytes, settings.memory_limit_bytes);
+  return std::max(store::uncrowded_bytes(settings.memory_limit_bytes, asked_bytes), kLeastLimitBytes);
 }
 
 }  // namespace
@@ -39,7 +43,7 @@ Evaluation::Evaluation(const Context& context, uint64_t key_range, const wire::S
     : context_(context),
       timeline_(timeline),
       limit_bytes_(limit_of(spec, context.settings)),
-      is_limit_own_(spec.limits().memory_bytes() == limit_bytes_),
+      is_limit_own_(spec.limits().memory_bytes() > 0 && spec.limits().memory_bytes() <= limit_bytes_),
       room_bytes_(limit_bytes_),
       now_(now),
       code_(code_of(spec)),
@@ -67,7 +71,7 @@ Evaluation::Evaluation(const Context& context, uint64_t key_range, const wire::S
                     .has_peers = context.settings.has_peers},
                    machine_, *this),
       stealing_(scheduler_, global_heap_, bundles_, *this, context.node.self(), code_, now),
-      guard_(machine_, scheduler_, global_heap_),
+      guard_(machine_, scheduler_, global_heap_, now),
       top_sparks_(machine_.heap()),
       is_root_(root == context.node.self()) {
   if (spec.restore().slow_node() == context.node.self().bytes()) stealing_.presume_slow();
@@ -102,6 +106,27 @@ void Evaluation::set_roster(const sched::Roster& roster, const std::optional<net
   const size_t above = roster.place_of(context_.node.self()).value_or(0);
   if (above == 0 || roster.whole_size() <= context_.settings.large_job_nodes) return;
   global_heap_.set_parent(roster.at(roster.present_parent(above)));
+}
+
+// A run that allocates nothing must give way too.
+void Evaluation::set_room(size_t bytes) {
+  room_bytes_ = std::clamp(bytes, kLeastLimitBytes, limit_bytes_);
+  if (used_bytes() > room_bytes_) next_graph_step_ = {};
+}
+
+void Evaluation::measure_for_another(Time now) {
+  const heap::Heap::Exclusive stop(machine_.heap());
+  if (guard_.measure_for_another(now)) next_graph_step_ = {};
+}
+
+void Evaluation::measure_if_stale(Time now) {
+  const heap::Heap::Exclusive stop(machine_.heap());
+  if (guard_.measure_if_stale(now)) next_graph_step_ = {};
+}
+
+void Evaluation::on_room_measured() {
+  guard_.on_room_measured();
+  next_graph_step_ = {};
 }
 
 void Evaluation::set_looks_for_spare(bool looks) {

@@ -52,7 +52,12 @@ class Evaluation : public Work,
   void hold_root(bool is_held);
   std::string take_output();
   // What other jobs leave it of the node's memory.
-  void set_room(size_t bytes) { room_bytes_ = std::min(bytes, limit_bytes_); }
+  void set_room(size_t bytes);
+  // These four are for Note [Appeals]. After the first two, serve() brings used_bytes() up to date.
+  void measure_for_another(Time now);
+  void measure_if_stale(Time now);
+  [[nodiscard]] uint64_t appeals() const { return guard_.appeals(); }
+  void on_room_measured();
   // While it is set, has_spare() is kept up to date. It is set once the cluster has other nodes.
   void set_looks_for_spare(bool looks);
   [[nodiscard]] bool has_spare() const { return has_spare_; }

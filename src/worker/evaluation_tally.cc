@@ -73,6 +73,7 @@ void Evaluation::count(wire::Tally& tally) {
   if (std::string note = global_heap_.standstill(root == nullptr ? std::nullopt : std::optional(root->id));
       !note.empty())
     stats.add_notes(std::move(note));
+  if (!guard_.hindrance().empty()) stats.add_notes(std::string(guard_.hindrance()));
   uint64_t sparks = 0;
   for (size_t evaluator = 0; evaluator < machine_.evaluators(); ++evaluator)
     sparks += machine_.sparks(evaluator).created();
@@ -176,7 +177,7 @@ void Evaluation::count(wire::Tally& tally) {
   tally.mutable_progress()->set_weight_running(left.running);
   tally.mutable_progress()->set_outermost_sparks(scheduler_.outermost_sparks());
   tally.mutable_progress()->set_sparks_waiting(scheduler_.sparks().size());
-  tally.mutable_progress()->set_waits_for_store(guard_.is_waiting() && guard_.spiller().is_disk_full());
+  tally.mutable_progress()->set_waits_for_store(!guard_.hindrance().empty());
   tally.mutable_progress()->set_stake_seconds(
       stake_seconds(global_heap_.innards().tables.directory, scheduler_.tasks(), context_.clock.read(now_)));
   tally.mutable_progress()->set_live_bytes(live_bytes);

@@ -21,10 +21,11 @@ bool LoopBell::ring() {
 
 bool LoopBell::sleep(Time deadline) {
   if (!change(kAwake, kAsleep) && state_ != kAsleep) return true;
-  const Duration end = deadline.time_since_epoch();
+  // Without a time limit the kernel would go on waiting after a signal, and the ticks would never be stopped.
+  const Duration end = std::min(deadline, now() + 24h).time_since_epoch();
   const timespec timeout{end / 1s, end % 1s / 1ns};
-  return syscall(SYS_futex, &state_, FUTEX_WAIT_BITSET, kAsleep, deadline == kNever ? nullptr : &timeout,
-                 nullptr, FUTEX_BITSET_MATCH_ANY) == 0 ||
+  return syscall(SYS_futex, &state_, FUTEX_WAIT_BITSET, kAsleep, &timeout, nullptr, FUTEX_BITSET_MATCH_ANY) ==
+             0 ||
          errno != EINTR;
 }
 

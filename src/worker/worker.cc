@@ -15,6 +15,8 @@ namespace lazuli::worker {
 namespace {
 
 constexpr Duration kBoardNewsInterval = 2ms;
+// A run that spills in rounds soon needs again what it has just freed.
+constexpr Duration kTrimInterval = 5s;
 // For all the timelines of a job together.
 constexpr size_t kTimelineIntervals = 8192;
 // The node hears of a change in the memory that is used once it is this part of the whole.
@@ -59,6 +61,7 @@ Worker::Worker(Seam& node, sched::Clock& clock, Crew& crew, Disk& disk, const wi
                 start.evaluators()),
       processor_time_at_last_count_(clock.process_time()) {
   is_brief_ = start.is_brief();
+  next_trim_ = now + kTrimInterval;
   try {
     load_code(start.code());
     evaluation_ = std::make_unique<Evaluation>(context_, start.key_range(), start.spec(),
@@ -122,7 +125,14 @@ void Worker::on_order(const wire::Order& order, Time now) {
     case wire::Order::kRoomBytes:
       if (!evaluation_->ending()) ++rooms_heard_;
       return evaluation_->set_room(order.room_bytes());
+    case wire::Order::kMeasure:
+      ++measures_;
+      return evaluation_->measure_for_another(now);
+    case wire::Order::kRoomIsMeasured:
+      return evaluation_->on_room_measured();
     case wire::Order::kCount:
+      evaluation_->measure_if_stale(now);
+      trim_disk(now);
       evaluation_->count(tally_);
       return tell_count(order.count().wants_timelines(), /*is_last=*/false);
     case wire::Order::kDrain:
@@ -195,14 +205,24 @@ void Worker::tell_memory() {
   const uint64_t shortages = evaluation_->evictions() + evaluation_->global_heap().counters().short_offers;
   const auto [least, most] = std::minmax({used_bytes, told_memory_.used_bytes()});
   if (shortages == told_memory_.shortages() && rooms_heard_ == told_memory_.rooms_heard() &&
-      most - least <= most / kMemoryNewsParts)
+      evaluation_->appeals() == told_memory_.appeals() && measures_ == told_memory_.measures() &&
+      context_.disk.refusals() == told_memory_.disk_refusals() && most - least <= most / kMemoryNewsParts)
     return;
   told_memory_.set_rooms_heard(rooms_heard_);
   told_memory_.set_used_bytes(used_bytes);
   told_memory_.set_shortages(shortages);
+  told_memory_.set_appeals(evaluation_->appeals());
+  told_memory_.set_measures(measures_);
+  told_memory_.set_disk_refusals(context_.disk.refusals());
   wire::Notice notice;
   *notice.mutable_memory() = told_memory_;
   context_.node.tell(std::move(notice));
+}
+
+void Worker::trim_disk(Time now) {
+  if (now < next_trim_) return;
+  next_trim_ = now + kTrimInterval;
+  context_.disk.trim();
 }
 
 void Worker::tell_state() {

@@ -43,6 +43,7 @@ class Worker {
   void hold_root();
   void tell_output();
   void tell_memory();
+  void trim_disk(Time now);
   void tell_state();
   Time tell_board_news(Time now);
   void tell_count(bool wants_timelines, bool is_last);
@@ -63,6 +64,8 @@ class Worker {
   uint64_t untaken_output_bytes_ = 0;
   wire::Notice::Memory told_memory_;
   uint64_t rooms_heard_ = 0;
+  uint64_t measures_ = 0;
+  Time next_trim_;
   Time next_board_news_;
   wire::Tally tally_;
   Timeline::Totals totals_at_last_count_;

@@ -63,6 +63,7 @@ class Cluster {
 
   [[nodiscard]] const Program& program() const { return program_; }
   net::SimNetwork& network() { return network_; }
+  store::SimCluster& store() { return store_; }
 
  private:
   store::Task<> follow_job(store::Session& session, store::JobLimits limits);

@@ -196,6 +196,13 @@ TEST_P(FullNode, DepositsRowsAndKeepsItsState) {
   EXPECT_GT(lab.counter("deposited_bytes"), kMiB);
 }
 
+TEST(Limits, OneOfAFewBytesEndsTheJob) {
+  const Program program =
+      Program::compile(std::filesystem::path(LAZULI_SOURCE_DIR) / "tests/simulation/Hoard.hs", {});
+  for (const size_t bytes : {1, 32, 63, 64})
+    EXPECT_THAT(Lab(program, 1, bytes).final_answer().error, HasSubstr("out of memory")) << bytes;
+}
+
 TEST(Deposits, AHeapTooLargeForAllTheNodesFailsItsJob) {
   const Program program = workload("lifetimes", {"skew", "262144", "99"});
   Lab lab(program, 4, kMiB);
@@ -398,9 +405,14 @@ TEST_F(NodesAway, AJobOutlastsLinksThatAreCutForLong) {
   EXPECT_EQ(lab_.final_answer(), program_.evaluate());
 }
 
-TEST_F(NodesAway, AJobFailsIfLinksAreCutForGood) {
+TEST_F(NodesAway, AJobWaitsForAsLongAsLinksAreCutAndSaysSo) {
   for_links([&](net::Address one, net::Address other) { lab_.network().cut(one, other); });
-  EXPECT_THAT(lab_.final_answer().error, HasSubstr("out of memory"));
+  lab_.network().run_for(7min);
+  EXPECT_TRUE(lab_.run_until_answered(lab_.network().now() + 2min, [&] {
+    return std::ranges::any_of(lab_.stats().notes(), testing::Matches(HasSubstr("does not answer")));
+  }));
+  lab_.network().heal();
+  EXPECT_EQ(lab_.final_answer(), program_.evaluate());
 }
 
 // The rest of the list is on nodes that are too full to keep what their repairs pass.

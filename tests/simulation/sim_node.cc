@@ -109,6 +109,7 @@ Time SimNode::run_loop(Time now) {
 }
 
 bool SimNode::run_slice(Time now) {
+  if (rotates_workers_ && !workers_.empty()) std::ranges::rotate(workers_, workers_.begin() + 1);
   return std::ranges::any_of(workers_, [&](SimWorker* worker) {
     if (worker->cores().run(now)) return true;
     worker->cores().rest();

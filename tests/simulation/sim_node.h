@@ -38,6 +38,8 @@ class SimNode : public net::Process,
   void slow_processor(int times) { slowdown_ = processor_slowdown_ = times; }
   // From now on each turn of its loop is followed by up to so long of other jobs' work.
   void share_loop(Duration longest) { longest_absence_ = longest; }
+  // From now on each slice is offered first to another worker. Otherwise a later one never asks for a core.
+  void rotate_workers() { rotates_workers_ = true; }
   // Changes a byte in every answer to a request for blocks.
   void spoil_blocks() { spoils_blocks_ = true; }
 
@@ -119,6 +121,7 @@ class SimNode : public net::Process,
   Duration stolen_{};  // From evaluator 0.
   Duration longest_absence_{};
   bool spoils_blocks_ = false;
+  bool rotates_workers_ = false;
   std::vector<SimWorker*> workers_;
   node::Node node_;
 };

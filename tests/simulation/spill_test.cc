@@ -32,7 +32,7 @@ class Spilling : public testing::Test {
                                               .safe_points_per_run = 500},
                                  .slice = slice_};
     cluster_ = std::make_unique<Cluster>(1, options, *program_);
-    cluster_->submit({});
+    cluster_->submit(limits_);
   }
   void expect_right_answer() {
     ASSERT_TRUE(cluster_->run_until_answered(cluster_->network().now() + 1h));
@@ -75,6 +75,7 @@ class Spilling : public testing::Test {
     return *root;
   }
 
+  store::JobLimits limits_;
   Duration interval_ = 1h;
   size_t memory_bytes_ = 2 * kMiB;
   Duration slice_ = 1ms;
@@ -343,10 +344,21 @@ TEST_F(Spilling, SoItDoesIfThatIsAPeers) {
   expect_right_answer();
 }
 
-TEST_F(Spilling, AJobWhoseDiskStaysFullFailsAndSaysSo) {
+TEST_F(Spilling, AJobWaitsForAsLongAsItsDiskIsFullAndItsTimeLimitStandsStill) {
+  limits_.set_seconds(30);
   start(1, 16 * kMiB, {"forM", "350", "2"});
-  keep_disk_full(0, 10min);
-  EXPECT_THAT(cluster_->answer().error, HasSubstr("disk stayed full"));
+  keep_disk_full(0, 6min);
+  EXPECT_THAT(log(), HasSubstr("disk was full"));
+  expect_right_answer();
+}
+
+TEST_F(Spilling, ItsTimeLimitStandsStillWhileAPeerIsCutOffToo) {
+  limits_.set_seconds(20);
+  start(2, 3 * kMiB, {"forM", "300", "2"});
+  cluster_->network().cut(cluster_->address(0), cluster_->address(1));
+  cluster_->network().run_for(28s);
+  cluster_->network().heal();
+  expect_right_answer();
 }
 
 TEST_F(Spilling, AJobWithoutSparksWaitsForAPeerThatIsAway) {

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "machine/spill/bales.h"
 #include "simulation/known_bug.h"
 #include "simulation/repairs_only.h"
 #include "simulation/scratch_vault.h"
@@ -46,6 +47,8 @@ class Site : private ScratchVault, public Cluster {
                 program) {
     submit();
   }
+
+  using ScratchVault::folder;
 
   const Answer& finish() {
     EXPECT_TRUE(run_until_answered(network().now() + 10min));
@@ -190,6 +193,23 @@ TEST(DataRelay, AParentThatDoesNotAnswerIsPassedOver) {
   EXPECT_EQ(site.finish(), answer_of(program));
   EXPECT_THAT(withheld,
               testing::AllOf(testing::SizeIs(3), testing::Each(testing::Pair(testing::_, testing::Le(2)))));
+}
+
+TEST(StoredData, ANodesCacheGivesWayToAJobThatCannotSpill) {
+  const Program program = reader("whole");
+  Site site(program, 1);
+  const auto cached = [&] {
+    std::error_code ignored;
+    return std::ranges::distance(
+        std::filesystem::directory_iterator(site.folder() / "node0/data-cache", ignored));
+  };
+  ASSERT_TRUE(site.run_until_answered(kNever, [&] { return cached() >= 6; }));
+  SimWorker& worker = *site.node(0)->workers().at(0);
+  worker.fill_disk();
+  ASSERT_FALSE(worker.evaluation()->machine().bales().cellar().disk().write("spilled"));
+  site.run_until_answered(kNever, [&] { return cached() == 0; });
+  EXPECT_EQ(cached(), 0);
+  EXPECT_EQ(site.finish().error, "");
 }
 
 }  // namespace

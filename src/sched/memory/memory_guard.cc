@@ -37,8 +37,9 @@ Duration collection_cost(const heap::Heap& heap) {
 
 }  // namespace
 
-MemoryGuard::MemoryGuard(machine::Machine& machine, Scheduler& scheduler, graph::GlobalHeap& global_heap)
-    : machine_(machine), scheduler_(scheduler), global_heap_(global_heap) {}
+MemoryGuard::MemoryGuard(machine::Machine& machine, Scheduler& scheduler, graph::GlobalHeap& global_heap,
+                         Time now)
+    : machine_(machine), scheduler_(scheduler), global_heap_(global_heap), measured_at_(now) {}
 
 void MemoryGuard::set_roster(const Roster& roster, const net::Peer& self, size_t cores) {
   nodes_per_core_ = std::max<int64_t>(static_cast<int64_t>(roster.on_machine_of(self).size() / cores), 1);
@@ -50,6 +51,7 @@ void MemoryGuard::set_roster(const Roster& roster, const net::Peer& self, size_t
     if (const size_t place = (own + step) % roster.size(); roster.is_present(place))
       nodes.push_back(roster.at(place));
   }
+  has_peers_ = !nodes.empty();
   spiller_.set_peers(nodes, self.incarnation.low);
   nodes.insert(nodes.begin(), roster.at(own));
   global_heap_.set_nodes(nodes.size());
@@ -121,7 +123,9 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
     global_heap_.cut_census_short();
     awaits_census_ = false;
   }
-  if (is_held_ || spiller_.is_busy(now) || (awaits_census_ && global_heap_.is_in_census())) return;
+  if (is_held_ || appeal_ == Appeal::kMade || spiller_.is_busy(now) ||
+      (awaits_census_ && global_heap_.is_in_census()))
+    return;
   if (is_overflowing_ && !is_waiting() && (has_outgrown(limit_bytes) || used_bytes() > limit_bytes / 8 * 7)) {
     // What has come from other nodes leaves its bytes as garbage.
     spill(spiller_.is_reading() ? limit_bytes / 2 : round_bytes(limit_bytes) - limit_bytes / 8, limit_bytes,
@@ -130,9 +134,13 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
   }
 
   const bool has_collected = heap.statistics().major_collections != collections_;
-  if (!has_collected && (has_outgrown(limit_bytes) || may_hold_waste(now))) collect(now);
+  const bool has_lost_room = limit_bytes < checked_limit_bytes_ && used_bytes() > limit_bytes;
+  if (!has_collected && (must_measure_ || has_lost_room || has_outgrown(limit_bytes) || may_hold_waste(now)))
+    collect(now);
 
   if (heap.statistics().major_collections != collections_) {
+    must_measure_ = false;
+    measured_at_ = now;
     note_collection(limit_bytes);
   } else if (!is_waiting() && !has_held_changed(limit_bytes)) {
     return;
@@ -159,6 +167,7 @@ void MemoryGuard::step(size_t limit_bytes, Time now) {
                spiller_.has_disk_for(limit_bytes);
   machine_.heap().expect_growth(is_overflowing_ ? round_bytes(limit_bytes) + limit_bytes / 32 : 0);
   collections_ = heap.statistics().major_collections;
+  checked_limit_bytes_ = limit_bytes;
   held_bytes_ = held_bytes();
   stack_bytes_ = machine_.stack_bytes();
   shed_bytes_ = found_bytes - std::min(found_bytes, held_bytes_);
@@ -180,6 +189,29 @@ bool MemoryGuard::may_hold_waste(Time now) const {
   if (since < pace.least_interval || since < pace.parts * collection_cost(machine_.heap())) return false;
   return scheduler_.is_speculating() ||
          (scheduler_.tasks().ready() > 0 && global_heap_.counters().loans_made > 0);
+}
+
+// Other nodes can let go of its data while it does no work.
+bool MemoryGuard::measure_after(Duration least_age, Time now) {
+  const bool may_have_changed = has_peers_ || scheduler_.worked() > worked_at_collection_;
+  must_measure_ = must_measure_ || (may_have_changed && now >= measured_at_ + least_age);
+  return must_measure_;
+}
+
+// Others' appeals take no more than a part of its time.
+bool MemoryGuard::measure_for_another(Time now) {
+  constexpr int kParts = 4;
+  return measure_after(kParts * collection_cost(machine_.heap()), now);
+}
+
+bool MemoryGuard::measure_if_stale(Time now) {
+  constexpr Duration kLeastAge = 5s;
+  constexpr size_t kNoticeableParts = 256;
+  const size_t most_bytes =
+      std::max(used_bytes(), machine_.heap().old_bytes()) + machine_.bales().cellar().disk_bytes();
+  const bool is_noticeable = most_bytes > machine_.heap().limit_bytes() / kNoticeableParts;
+  return is_noticeable &&
+         measure_after(std::max(kLeastAge, kCalm.parts * collection_cost(machine_.heap())), now);
 }
 
 void MemoryGuard::park_hoarders(size_t limit_bytes) {
@@ -256,6 +288,8 @@ void MemoryGuard::note_shedding_round() {
 void MemoryGuard::relieve(size_t limit_bytes, Time now) {
   constexpr size_t kLeastGainParts = 64;
   constexpr size_t kRetryParts = 16;
+  const bool has_appealed = std::exchange(appeal_, Appeal::kNone) == Appeal::kAnswered;
+  if (has_appealed && used_bytes() > limit_bytes) return make_room(limit_bytes, now);
   const std::optional<size_t> before_bytes = std::exchange(spilled_from_bytes_, std::nullopt);
   if (used_bytes() > full_bytes(limit_bytes)) machine_.tables().spares().shed();
   while (used_bytes() > full_bytes(limit_bytes) && machine_.memo().shed()) {
@@ -286,7 +320,10 @@ void MemoryGuard::relieve(size_t limit_bytes, Time now) {
   const bool may_help = spiller_.take_wait_for_disk() || spiller_.take_held_back() || !is_stuck;
   if (may_help && spiller_.has_outlet() && (is_due || is_unfinished)) spill(0, limit_bytes, now);
   if (!is_waiting() && used_bytes() > limit_bytes && spiller_.insist(now)) spilled_from_bytes_ = used_bytes();
-  if (!is_waiting() && used_bytes() > limit_bytes) make_room(limit_bytes, now);
+  if (is_waiting() || used_bytes() <= limit_bytes) return;
+  if (limit_bytes >= machine_.heap().limit_bytes()) return make_room(limit_bytes, now);
+  appeal_ = Appeal::kMade;
+  ++appeals_;
 }
 
 void MemoryGuard::note_collection(size_t limit_bytes) {

@@ -9,7 +9,8 @@
 //                                 demanded. All copies are shed. If that is not enough, the heap is spilled:
 //                                 to the disk, or after a census to nodes under five eighths. No task runs
 //                                 meanwhile
-//   over it still                 attempts and undemanded tasks that hold much are ended: see
+//   over it still                 if other jobs have made the limit lower, they are measured: see Note
+//   [Appeals] over it after that            attempts and undemanded tasks that hold much are ended: see
 //                                 Note [Eviction]. Then Cells that only keys keep are freed: see Note
 //                                 [Cells]. If that is not enough, the run is ended
 //
@@ -26,6 +27,12 @@
 // Copies that a task is using come straight back once they are shed, and bring on the next check. So after
 // two sheddings in a row that freed little, or followed almost no work, copies stay until the node is at its
 // limit. They are then spilled like its own data, if the disk has room.
+//
+// Note [Appeals]
+// A job's room is what older jobs held at their last major collections, taken from the node's memory. They
+// may have dropped much since. So before a job loses anything for want of room that others hold, it waits
+// while its node has them collect. A job that holds a noticeable part of its node also collects unasked, for
+// a hundredth of its time, since the queue goes by the same count.
 #pragma once
 
 #include <cstddef>
@@ -44,7 +51,7 @@ namespace lazuli::sched {
 
 class MemoryGuard {
  public:
-  MemoryGuard(machine::Machine& machine, Scheduler& scheduler, graph::GlobalHeap& global_heap);
+  MemoryGuard(machine::Machine& machine, Scheduler& scheduler, graph::GlobalHeap& global_heap, Time now);
 
   void set_roster(const Roster& roster, const net::Peer& self, size_t cores);
   // For a run without sparks, which must fit wherever `eval` would: a bale can keep garbage alive, so it
@@ -60,6 +67,12 @@ class MemoryGuard {
   void let_crawl() { may_crawl_ = true; }
   [[nodiscard]] bool has_given_up() const { return !may_crawl_ && vain_reliefs_ >= kMostVainReliefs; }
 
+  // These four are for Note [Appeals]. The first two return whether step() must come, to collect.
+  bool measure_for_another(Time now);
+  bool measure_if_stale(Time now);
+  [[nodiscard]] uint64_t appeals() const { return appeals_; }
+  void on_room_measured() { appeal_ = Appeal::kAnswered; }
+
   // Whether step() should come at once. For any evaluator, under Access.
   [[nodiscard]] bool is_pressed(size_t limit_bytes) const;
   // Whether no task should run until then, however late the loop is: the heap has grown near the limit, or
@@ -72,7 +85,11 @@ class MemoryGuard {
   // Whether tasks must wait for memory to be freed. The global heap has work to do when this begins.
   // Nothing tells of its end, so step() must come every kWaitStep meanwhile.
   static constexpr Duration kWaitStep = 20ms;
-  [[nodiscard]] bool is_waiting() const { return is_held_ || awaits_census_ || spilled_from_bytes_; }
+  [[nodiscard]] bool is_waiting() const {
+    return is_held_ || awaits_census_ || spilled_from_bytes_ || appeal_ != Appeal::kNone;
+  }
+  // The fault that it waits for, as in Spiller, or nothing.
+  [[nodiscard]] std::string_view hindrance() const { return spilled_from_bytes_ ? spiller_.hindrance() : ""; }
   // Live data as of the last major collection, and stacks.
   [[nodiscard]] size_t used_bytes() const;
   [[nodiscard]] uint64_t evictions() const { return evictions_; }
@@ -83,6 +100,7 @@ class MemoryGuard {
 
  private:
   static constexpr int kMostVainReliefs = 16;
+  enum class Appeal : uint8_t { kNone, kMade, kAnswered };
 
   // Outside the heap.
   [[nodiscard]] size_t held_bytes() const;
@@ -92,6 +110,8 @@ class MemoryGuard {
   [[nodiscard]] bool has_outgrown(size_t limit_bytes) const;
   [[nodiscard]] bool has_held_changed(size_t limit_bytes) const;
   [[nodiscard]] bool may_hold_waste(Time now) const;
+  // Unless the heap has not changed since it was measured, or that was under `least_age` ago.
+  bool measure_after(Duration least_age, Time now);
   void park_hoarders(size_t limit_bytes);
   void park_all();
   void drop_kernel_calls(size_t limit_bytes);
@@ -123,6 +143,12 @@ class MemoryGuard {
   bool puts_off_spilling_ = false;
   double crowded_share_ = 0;
   bool is_held_ = false;
+  Appeal appeal_ = Appeal::kNone;
+  uint64_t appeals_ = 0;
+  bool must_measure_ = false;
+  Time measured_at_;
+  size_t checked_limit_bytes_ = 0;  // At the last check.
+  bool has_peers_ = false;
   bool may_crawl_ = false;
   int vain_reliefs_ = 0;
   int64_t dear_collections_ = 0;  // Those that cost more than the work before them.

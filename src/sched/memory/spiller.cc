@@ -168,6 +168,9 @@ bool Spiller::insist(Time now) {
   if (now >= *patient_until_) return is_busy(now);
   insists_at_ = now + kRetryInterval;
   has_waited_for_disk_ = is_disk_full();
+  hindrance_ = has_waited_for_disk_
+                   ? "The job waits for a node's disk, which is full or cannot be written."
+                   : "The job waits for room on a node that does not answer, or whose disk is full.";
   return true;
 }
 
@@ -182,10 +185,6 @@ std::string_view Spiller::take_warning() {
 std::string Spiller::explain() const {
   machine::Cellar& cellar = machine_.bales().cellar();
   const size_t allowance_bytes = cellar.disk().allowance_bytes();
-  if (is_disk_full())
-    return fmt::format(
-        "\n  That node's disk stayed full, and took only {} MiB of the {} MiB that --node-disk allows",
-        cellar.disk_bytes() >> 20, allowance_bytes >> 20);
   if (allowance_bytes == 0 || (cellar.loose_bytes() == 0 && has_disk_for(allowance_bytes / 2))) return {};
   return fmt::format("\n  It had {} MiB more on that node's disk, where --node-disk allows {} MiB",
                      cellar.disk_bytes() >> 20, allowance_bytes >> 20);

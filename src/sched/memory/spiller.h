@@ -61,6 +61,8 @@ class Spiller {
   // Whether the file system has refused anything since the last round began.
   [[nodiscard]] bool is_disk_full() const;
   void on_relief() { patient_until_.reset(); }
+  // What it has last insisted on, as a note for the job's status. Empty once there has been relief.
+  [[nodiscard]] std::string_view hindrance() const { return patient_until_ ? hindrance_ : ""; }
   // For the message of a run that ends for memory: lines about the disk, or none.
   [[nodiscard]] std::string explain() const;
   // A line for the job's log, once, if look-ups keep missing, or the disk is full.
@@ -88,6 +90,7 @@ class Spiller {
   bool makes_parcels_ = false;
   bool has_made_parcels_ = false;
   std::optional<Time> patient_until_;  // With nodes that do not answer, or a full disk.
+  std::string_view hindrance_;
   size_t bale_bytes_ = SIZE_MAX;
   int scattered_rounds_ = 0;  // In a row.
   bool has_warned_ = false;

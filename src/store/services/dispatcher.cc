@@ -49,7 +49,7 @@ bool Dispatcher::Root::keeps_room() const {
 }
 
 Dispatcher::Dispatcher(Rpc& rpc, const Peers& peers, Ledger& ledger, Merger& merger, Quorum& quorum,
-                       const Roster& roster, CodeService& code, Feeder& feeder)
+                       const Roster& roster, CodeService& code, Feeder& feeder, const WallClock& clock)
     : rpc_(rpc),
       peers_(peers),
       ledger_(ledger),
@@ -58,6 +58,7 @@ Dispatcher::Dispatcher(Rpc& rpc, const Peers& peers, Ledger& ledger, Merger& mer
       roster_(roster),
       code_(code),
       feeder_(feeder),
+      clock_(clock),
       queue_(roster.nodes()),
       resting_(rpc.executor()) {
   rpc_.executor().spawn(patrol());
@@ -145,7 +146,7 @@ void Dispatcher::plan() {
   const Capacity present = roster_.capacity();
   const Capacity usual = usual_capacity();
   queue_.set_nodes_away(lacks_nodes(present.nodes(), usual.nodes()) ||
-                        present.node_bytes() < uncrowded_bytes(usual.node_bytes(), 0));
+                        present.node_bytes() < nearly(usual.node_bytes()));
   queue_.plan(now());
 }
 
@@ -201,10 +202,12 @@ void Dispatcher::requeue(Job& job, const Progress& progress) {
   lease.clear_earlier_seconds();
   lease.mutable_spent()->clear_seconds();
   if (!progress.awaits_nodes()) {
-    lease.set_needed_bytes(
-        2 * std::min(std::max(progress.crowded_bytes(), lease.needed_bytes()), UINT64_MAX / 4));
+    // Nodes count memory to about a 64th.
+    const uint64_t short_bytes = std::min(progress.crowded_bytes(), UINT64_MAX / 4);
+    lease.set_needed_bytes(std::max(lease.needed_bytes(), short_bytes + short_bytes / 64 + 1));
   } else {
     lease.set_awaits_nodes(true);
+    if (progress.needs_every_node()) lease.set_needs_every_node(true);
     lease.set_waits_for_nodes(lease.waits_for_nodes() + 1);
     lease.clear_is_frugal();
     lease.clear_is_in_order();

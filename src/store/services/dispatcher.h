@@ -37,13 +37,14 @@
 #include "store/services/row_pool.h"
 #include "store/services/turns.h"
 #include "store/services/user_records.h"
+#include "store/services/wall_clock.h"
 
 namespace lazuli::store {
 
 class Dispatcher {
  public:
   Dispatcher(Rpc& rpc, const Peers& peers, Ledger& ledger, Merger& merger, Quorum& quorum,
-             const Roster& roster, CodeService& code, Feeder& feeder);
+             const Roster& roster, CodeService& code, Feeder& feeder, const WallClock& clock);
 
   // A job that this replica has just committed.
   void start(const Hash& id, const JobRecord& record);
@@ -99,6 +100,9 @@ class Dispatcher {
     bool is_displaced = false;      // The cluster had no nodes, likewise.
     Attempt report;
     double told_breadth = 0;
+    // Those that it may be leaving out, once this replica has looked.
+    std::optional<std::set<net::Peer>> full_nodes;
+    Time full_nodes_seen;
 
     // From its last report, unless another replica has heard a later one.
     [[nodiscard]] Stats stats() const;
@@ -145,6 +149,8 @@ class Dispatcher {
   void follow_hold(Job& job);
   void set_aside(Job& job);
   Task<> set_aside_if_held(JobPointer job);
+  // Stops its root, and puts it back in the queue with that lease.
+  void take_back(Job& job, Lease lease);
   void wake_waiters(const Hash& id);
   void on_outcome(const Hash& id, const Record& outcome);
   // `end` is what a majority holds of a job that has ended.
@@ -166,6 +172,11 @@ class Dispatcher {
   [[nodiscard]] std::vector<JobPointer> rows_of(const Hash& sweep) const;
   void describe_sweep(const Hash& id, JobStatus& status) const;
   Task<> add_rows(Job& job, Lease& lease, RootOrder& order);
+
+  // In dispatcher_room.cc.
+  uint64_t next_first_start();
+  void tell_of_freed_nodes(Job& job);
+  Task<> end_turn(JobPointer job);
 
   void tell_breadth(Job& job, double breadth);
   void store_lease(const Job& job, const Lease& lease);
@@ -211,6 +222,7 @@ class Dispatcher {
   const Roster& roster_;
   CodeService& code_;
   Feeder& feeder_;
+  const WallClock& clock_;
 
   std::map<Hash, JobPointer> jobs_;
   std::map<Hash, Sweep> sweeps_;
@@ -235,6 +247,7 @@ class Dispatcher {
   Turns turns_;
   Duration usual_answer_{};  // How long the chosen nodes have lately taken.
   uint64_t assignments_ = 0;
+  uint64_t last_first_start_ = 0;
 };
 
 }  // namespace lazuli::store

@@ -16,6 +16,7 @@ constexpr double kLeastUnsavedSeconds = 5;
 constexpr double kLeastUnsavedPart = 0.02;
 
 std::string restart_cause(const Lease& lease, const Attempt& report) {
+  if (lease.has_made_way()) return "it had made way for its user's other jobs";
   if (lease.was_held()) return "it had been held";
   if (!report.progress().loss().empty()) return report.progress().loss();
   if (lease.lost_result()) return "the store had lost a part of its result or input";
@@ -103,6 +104,7 @@ Task<> Dispatcher::patrol() {
         const auto [breadth, is_new] = breadths.try_emplace(job->record->user());
         if (is_new) breadth->second = queue_.breadth(job->record->user());
         tell_breadth(*job, breadth->second);
+        tell_of_freed_nodes(*job);
         save_spending(*job);
       }
       if (merger_.serving() && job->crashes.size() >= kMaxCrashes && !std::exchange(job->tending, true)) {
@@ -264,6 +266,7 @@ Task<> Dispatcher::assign(Job& job) {
   const std::optional<JobQueue::Choice> choice = choose_node(job);
   if (!choice) co_return;
   lease.set_goes_back(job.root && has_snapshot(job.id));
+  if (lease.first_start() == 0) lease.set_first_start(next_first_start());
   lease.set_node(choice->node.bytes());
   lease.set_node_name(roster_.nodes().at(choice->node).name());
   co_await order_root(job, *choice, std::move(lease), std::move(code));
@@ -274,6 +277,7 @@ Task<> Dispatcher::order_root(Job& job, JobQueue::Choice choice, Lease lease, Co
   const net::Peer node = choice.node;
   const std::string last_node = job.root ? job.root->lease.node_name() : "";
   const uint64_t replaced = job.root ? job.root->lease.attempt() : 0;
+  const bool was_waiting = queue_.is_waiting(job.id);
   queue_.on_start(job.id, lease, now());
   // A paused node would find the order when it resumed, and take the job from the root that it had by then.
   const bool is_there = co_await answers_in_time(job, choice);
@@ -296,6 +300,8 @@ Task<> Dispatcher::order_root(Job& job, JobQueue::Choice choice, Lease lease, Co
       spdlog::info("job {} moves from {} to {}", job.id.hex(), last_node, lease.node_name());
     begin(job, lease);
     ++assignments_;
+    if (const std::optional<Hash> other = was_waiting ? queue_.end_a_turn_for(job.id, now()) : std::nullopt)
+      rpc_.executor().spawn(end_turn(jobs_.at(*other)));
   } else {
     shun(node);
   }
@@ -322,6 +328,7 @@ Lease Dispatcher::next_lease(const Job& job) const {
     lease.clear_is_over();
     lease.clear_lost_result();
     lease.clear_was_held();
+    lease.clear_has_made_way();
     lease.clear_awaits_nodes();
     lease.set_troubles(lease.troubles() + old.report.progress().troubles());
     lease.set_rollbacks(lease.rollbacks() + (lease.goes_back() ? 1 : 0));
@@ -386,6 +393,8 @@ RootOrder Dispatcher::order_for(const Job& job, const Lease& lease, const Bundle
   order.set_is_excused(lease.is_excused());
   order.set_was_narrow(lease.was_narrow());
   order.set_waits_for_nodes(lease.waits_for_nodes());
+  order.set_first_start(lease.first_start());
+  for (const net::Peer& node : queue_.full_nodes(job.id)) order.add_full_nodes(node.bytes());
   return order;
 }
 

@@ -60,14 +60,17 @@ Task<> Dispatcher::set_aside_if_held(JobPointer job) {
   const Root& root = job->root.value();
   if (!is_held || !job->is_held || job->ended || root.lease.attempt() != attempt || root.lease.is_over())
     co_return;
-  Lease lease = root.renewed_lease();
+  take_back(*job, root.renewed_lease());
+}
+
+void Dispatcher::take_back(Job& job, Lease lease) {
   lease.set_is_over(true);
   lease.set_was_held(true);
   lease.clear_followers();
-  stop(root.node, job->id, attempt);
-  set_followers(*job, {});
-  adopt(*job, lease);
-  store_lease(*job, lease);
+  stop(job.root.value().node, job.id, lease.attempt());
+  set_followers(job, {});
+  adopt(job, lease);
+  store_lease(job, lease);
 }
 
 bool Dispatcher::holds_rows_singly(const Hash& sweep, uint32_t unended_rows) const {

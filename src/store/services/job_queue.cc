@@ -18,6 +18,13 @@ constexpr Duration kFirstOldAge = 2s;
 constexpr double kAgeGrowth = 4;
 constexpr double kMostAgeGrowths = 8;
 constexpr double kYoungPart = 0.25;
+// These four are for Note [Making way].
+constexpr double kMostSharesOfRows = 4;
+constexpr double kMostShares = 16;
+constexpr double kTurnPerUsualRow = 2;
+constexpr double kRememberedPartOfRow = 0.9;
+// For which a guess may hold a job back.
+constexpr Duration kDoubt = 10s;
 // Short jobs pass while under this part of the share, or two jobs, are running, and so many shares in all.
 constexpr double kShortPart = 0.5;
 constexpr size_t kLeastShortJobs = 2;
@@ -32,8 +39,6 @@ constexpr double kMeasuredSeconds = 0.9;
 constexpr double kMemoryMargin = 1.25;
 // After this, a job counts for the memory that it holds, and not for what it may come to or once held.
 constexpr double kGrownSeconds = 60;
-// Beside a guarded job, so many small ones must together make no difference.
-constexpr uint64_t kJobsInSpareRoom = 16;
 constexpr size_t kMaxGuesses = 1 << 16;
 // About how long a busy node takes to restore the credit that a user's short job has spent there.
 constexpr Duration kRecentRoot = 10s;
@@ -76,8 +81,9 @@ void JobQueue::add(const Hash& id, const JobRecord& record) {
   jobs_[id] = {.user = record.user(),
                .program = Hash::of(record.program_hash() + record.user()),
                .command = command_of(record),
-               .burst = Hash::of(
-                   fmt::format("{}{}/{}", record.program_hash(), record.user(), user.burst_began_unix_ms)),
+               .burst = is_row(id) ? submission_of(id)
+                                   : Hash::of(fmt::format("{}{}/{}", record.program_hash(), record.user(),
+                                                          user.burst_began_unix_ms)),
                .is_row = is_row(id),
                .priority = record.limits().priority(),
                .submitted_unix_ms = record.submitted_unix_ms(),
@@ -92,13 +98,14 @@ void JobQueue::enqueue(const Hash& id) {
     user.held.insert(id);
   } else {
     const Place& place = *user.waiting.insert(place_for(id, job)).first;
+    if (job.turns > 0) ++user.resting;
     if (!job.is_row) user.first_short = std::min(user.first_short, place);
   }
 }
 
 void JobQueue::dequeue(const Hash& id, const Job& job) {
   User& user = users_.at(job.user);
-  user.waiting.erase(place_for(id, job));
+  if (user.waiting.erase(place_for(id, job)) > 0 && job.turns > 0) --user.resting;
   user.held.erase(id);
 }
 
@@ -106,8 +113,7 @@ void JobQueue::set_held(const Hash& id, bool is_held) {
   Job& job = jobs_.at(id);
   if (std::exchange(job.is_held, is_held) == is_held || job.start) return;
   admitted_.erase(id);
-  job.short_since.reset();
-  if (hold_ && hold_->id == id) hold_.reset();
+  job.doubted_since.reset();
   dequeue(id, job);
   enqueue(id);
 }
@@ -116,9 +122,13 @@ void JobQueue::on_start(const Hash& id, const Lease& lease, Time now) {
   Job& job = jobs_.at(id);
   const net::Peer root = net::Peer::from_bytes(lease.node());
   job.start = Start{.root = root, .at = now};
-  job.needed_bytes = std::max(job.needed_bytes, lease.needed_bytes());
-  job.needs_all_nodes = lease.awaits_nodes();
   dequeue(id, job);
+  job.first_start = lease.first_start();
+  job.needed_bytes = std::max(job.needed_bytes, lease.needed_bytes());
+  job.needs_every_node = lease.needs_every_node();
+  job.awaits_nodes = lease.awaits_nodes();
+  job.turns = lease.turns();
+  job.doubted_since.reset();
   users_.at(job.user).started.insert(id);
   recent_roots_[{job.user, root}] = now;
 }
@@ -179,6 +189,11 @@ void JobQueue::put_back(const Hash& id, uint64_t needed_bytes) {
 void JobQueue::remove(const Hash& id, const std::optional<Stats>& saved) {
   const Job job = jobs_.extract(id).mapped();
   admitted_.erase(id);
+  if (saved && job.is_row) {
+    if (row_seconds_.size() >= kMaxGuesses) row_seconds_.clear();
+    double& usual = row_seconds_[job.burst];
+    usual = std::max(kRememberedPartOfRow * usual, cpu_seconds_of_all_runs(*saved) / weight_of(job));
+  }
   if (saved && saved->run_seconds() > 0 && saved->restarts() == 0) {
     if (!is_long(*saved)) learn_length(job, false);
     learn(job) = {.width = wanted_seconds(*saved) / saved->run_seconds(),
@@ -208,20 +223,12 @@ double JobQueue::width_of(const Job& job) const {
   return std::clamp(std::min(guess.width, 1 + guess.sparks), 1.0, threads_);
 }
 
-double JobQueue::weight_of(const User& user, int least_priority, Time started_after) const {
+double JobQueue::weight_of(const User& user, int least_priority) const {
   double weight = 0;
   for (const Hash& id : user.started) {
-    if (const Job& job = jobs_.at(id); job.priority >= least_priority && job.start.value().at > started_after)
-      weight += weight_of(job);
+    if (const Job& job = jobs_.at(id); job.priority >= least_priority) weight += weight_of(job);
   }
   return weight;
-}
-
-// A guess holds back a user's only job only for the sake of a guarded one.
-uint64_t JobQueue::bytes_of(const Job& job) const {
-  if (job.start && job.start->held_bytes && !job.start->is_guarded) return *job.start->held_bytes;
-  const bool is_guessed = has_guarded_ || !users_.at(job.user).started.empty();
-  return std::max(job.needed_bytes, is_guessed ? guess_for(job).node_bytes : 0);
 }
 
 // By the users' weights. What narrow users leave is divided among the rest.
@@ -247,57 +254,9 @@ void JobQueue::divide_threads() {
     user.share = std::clamp(left * weight_of_user(name) / weights, 1.0, threads_);
 }
 
-JobQueue::Tenancy JobQueue::tenancy(Time started_by) const {
-  Tenancy tenancy;
-  for (const auto& [name, user] : users_) {
-    for (const Hash& id : user.started) {
-      const Job& job = jobs_.at(id);
-      Tenancy::Node& node = tenancy.nodes[job.start.value().root];
-      ++node.roots;
-      if (width_of(job) < 2) ++node.narrow_roots;
-      Tenancy::Node& holder = guess_for(job).spreads ? tenancy.on_all : node;
-      ++holder.jobs;
-      (job.start->at <= started_by ? holder.bytes : holder.ignored_bytes) += bytes_of(job);
-    }
-  }
-  return tenancy;
-}
-
-// Whether other jobs leave it as much of the node as it could use.
-bool JobQueue::has_room(const Job& job, const net::Peer& node, const Tenancy& tenancy) const {
-  const NodeState& state = nodes_.at(node);
-  const uint64_t limit_bytes = state.memory_bytes();
-  const uint64_t bytes = std::min(bytes_of(job), uncrowded_bytes(limit_bytes, job.asked_bytes));
-  const auto found = tenancy.nodes.find(node);
-  const Tenancy::Node use = found == tenancy.nodes.end() ? Tenancy::Node() : found->second;
-  if (!job.start && tenancy.on_all.jobs + use.jobs >= kMaxJobsOnNode) return false;
-  // A small job makes no difference to the others.
-  const uint64_t spare_bytes = limit_bytes - uncrowded_bytes(limit_bytes, 0);
-  if (job.needed_bytes == 0 && bytes <= spare_bytes / (has_guarded_ ? kJobsInSpareRoom : 1)) return true;
-  const uint64_t live_bytes =
-      state.live_bytes() - std::min(state.live_bytes(), tenancy.on_all.ignored_bytes + use.ignored_bytes);
-  // One that has run short goes by the count that made it so, which is the node's own and includes stacks.
-  return std::max(tenancy.on_all.bytes + use.bytes, job.needed_bytes > 0 ? live_bytes : 0) + bytes <=
-         limit_bytes;
-}
-
-// A job that seems too large for every node goes to the largest.
-bool JobQueue::fits(const Job& job, const net::Peer& node, const Tenancy& tenancy) const {
-  const uint64_t bytes = std::min(std::max(job.needed_bytes, guess_for(job).node_bytes),
-                                  uncrowded_bytes(largest_node_bytes_, job.asked_bytes));
-  return bytes <= nodes_.at(node).memory_bytes() && has_room(job, node, tenancy);
-}
-
-bool JobQueue::fits(const Job& job, const Tenancy& tenancy) const {
-  if (bytes_of(job) == 0) return true;
-  if (guess_for(job).spreads)
-    return std::ranges::all_of(nodes_,
-                               [&](const auto& entry) { return has_room(job, entry.first, tenancy); });
-  return std::ranges::any_of(nodes_, [&](const auto& entry) { return fits(job, entry.first, tenancy); });
-}
-
 void JobQueue::plan(Time now) {
   admitted_.clear();
+  tried_.clear();
   std::erase_if(recent_roots_, [now](const auto& entry) { return entry.second + kRecentRoot <= now; });
   uint64_t threads = 0;
   largest_node_bytes_ = 0;
@@ -307,45 +266,89 @@ void JobQueue::plan(Time now) {
   }
   threads_ = std::max(1.0, static_cast<double>(threads));
   divide_threads();
-  guard(now);
   if (nodes_.empty() || !has_waiting()) return;
   const Tenancy taken = tenancy();
-  std::vector<Hash> crowded;
   for (auto& [name, user] : users_) {
     if (user.waiting.empty()) continue;
-    admit(user, taken, now, crowded);
+    admit(user, taken, now);
     admit_short(user, taken);
   }
-  keep_room(crowded, now);
+}
+
+// A row's turn grows with the number of those that have outlasted theirs, in case all its sweep's rows are
+// long.
+bool JobQueue::is_young(const Job& job, double shares, Time now) const {
+  const double age = seconds(now - job.start.value().at);
+  if (!job.is_row)
+    return age < seconds(kFirstOldAge) * std::pow(kAgeGrowth, std::min(shares, kMostAgeGrowths) - 1);
+  const User& user = users_.at(job.user);
+  const double growth = 1 + static_cast<double>(user.resting) / (kMostSharesOfRows * user.share);
+  const auto usual = row_seconds_.find(job.burst);
+  const double turn = std::max(growth * seconds(kFirstOldAge),
+                               usual == row_seconds_.end() ? 0 : kTurnPerUsualRow * usual->second);
+  return age < shares * turn * std::exp2(job.turns);
 }
 
 double JobQueue::room_for(const User& user, int priority, Time now) const {
   const double started = weight_of(user, priority);
-  const double shares = std::min(std::floor(started / (kOverlap * user.share)), kMostAgeGrowths);
-  const auto old_age = std::chrono::duration_cast<Duration>(kFirstOldAge * std::pow(kAgeGrowth, shares - 1));
-  return shares == 0 ? kOverlap * user.share - started
-                     : kYoungPart * user.share - weight_of(user, priority, now - old_age);
+  const double shares = std::floor(started / (kOverlap * user.share));
+  if (shares == 0) return kOverlap * user.share - started;
+  double room = kYoungPart * user.share;
+  for (const Hash& id : user.started) {
+    if (const Job& job = jobs_.at(id); job.priority >= priority && is_young(job, shares, now))
+      room -= weight_of(job);
+  }
+  return room;
 }
 
-// Adds to `crowded` those whose turn has come, and that have run short and do not fit.
-void JobQueue::admit(const User& user, const Tenancy& tenancy, Time now, std::vector<Hash>& crowded) {
+std::optional<Hash> JobQueue::end_a_turn_for(const Hash& id, Time now) {
+  const Job& job = jobs_.at(id);
+  const User& user = users_.at(job.user);
+  const double started = weight_of(user, job.priority);
+  const bool has_many_rows = job.is_row && started > kMostSharesOfRows * user.share;
+  const bool has_many_jobs = weight_of(user) > kMostShares * user.share;
+  if (!has_many_rows && !has_many_jobs) return std::nullopt;
+  const double shares = std::floor((started - weight_of(job)) / (kOverlap * user.share));
+  std::optional<std::tuple<int64_t, Time, Hash>> last;
+  for (const Hash& others_id : user.started) {
+    const Job& other = jobs_.at(others_id);
+    const Start& start = other.start.value();
+    if (others_id == id || start.has_turn_ended || other.priority > job.priority) continue;
+    const bool may_end = other.priority < job.priority
+                             ? has_many_jobs
+                             : (has_many_jobs || other.is_row) && !is_young(other, shares, now);
+    if (may_end)
+      last = std::max(last, std::optional(std::tuple(-int64_t{other.priority}, start.at, others_id)));
+  }
+  if (!last) return std::nullopt;
+  jobs_.at(std::get<Hash>(*last)).start.value().has_turn_ended = true;
+  return std::get<Hash>(*last);
+}
+
+void JobQueue::admit(const User& user, const Tenancy& tenancy, Time now) {
+  struct Kin {
+    int crowded = 0;
+    bool has_doubted = false;
+  };
+  absl::flat_hash_map<Hash, Kin> kin_by_program;
   std::optional<int> priority;
   double room = 0;
   double admitted = 0;
-  for (const auto& [lowness, submitted, id] : user.waiting) {
-    Job& job = jobs_.at(id);
+  for (const Place& place : user.waiting) {
+    Job& job = jobs_.at(place.id);
     if (std::exchange(priority, job.priority) != job.priority) room = room_for(user, job.priority, now);
     if (admitted >= room) return;
-    if (awaits_nodes(id)) continue;
-    if (job.needed_bytes > 0) job.short_since = job.short_since.value_or(now);
-    if (fits(job, tenancy)) {
-      admitted_.insert(id);
+    if (awaits_nodes(place.id)) continue;
+    Kin& kin = kin_by_program[job.program];
+    const Fit fit = kin.has_doubted ? Fit::kNot : fit_of(job, tenancy);
+    job.doubted_since = fit == Fit::kMay ? std::optional(job.doubted_since.value_or(now)) : std::nullopt;
+    if (job.doubted_since && now >= *job.doubted_since + kDoubt * (1 + kin.crowded)) tried_.insert(place.id);
+    if (fit == Fit::kShould || tried_.contains(place.id)) {
+      admitted_.insert(place.id);
       admitted += weight_of(job);
-    } else if (job.needed_bytes == 0) {
-      return;
-    } else {
-      crowded.push_back(id);
     }
+    kin.has_doubted = kin.has_doubted || fit == Fit::kMay;
+    if (job.needed_bytes > 0) ++kin.crowded;
   }
 }
 
@@ -363,10 +366,10 @@ void JobQueue::admit_short(User& user, const Tenancy& tenancy) {
   const auto first = std::find_if(user.waiting.lower_bound(user.first_short), user.waiting.end(),
                                   [&](const Place& place) { return looks_short(jobs_.at(place.id)); });
   user.first_short = first == user.waiting.end() ? *user.waiting.rbegin() : *first;
-  for (const auto& [lowness, submitted, id] : std::ranges::subrange(first, user.waiting.end())) {
+  for (const auto& [lowness, turns, submitted, id] : std::ranges::subrange(first, user.waiting.end())) {
     if (count >= kLeastShortJobs && weight >= kShortPart * user.share) return;
     const Job& job = jobs_.at(id);
-    if (!looks_short(job) || awaits_nodes(id) || !fits(job, tenancy)) continue;
+    if (!looks_short(job) || awaits_nodes(id) || fit_of(job, tenancy) != Fit::kShould) continue;
     admitted_.insert(id);
     add(job);
   }
@@ -402,15 +405,16 @@ double JobQueue::breadth(const std::string& user) const {
   return std::min(1.0, static_cast<double>(nodes) / std::max(1.0, static_cast<double>(nodes_.size())));
 }
 
-// A node with room, where it has failed to start least often, and with a free thread. Among those, the one
-// with the fewest roots, and then the same one for the same program, which has its blocks. But each node
-// shares its time by itself, so among other users' jobs a user's roots go round the nodes.
+// A node where it should fit, or else with the most room, where it has failed to start least often, and with
+// a free thread. Among those, the one with the fewest roots, and then the same one for the same program,
+// which has its blocks. But each node shares its time by itself, so among other users' jobs a user's roots go
+// round the nodes.
 std::optional<JobQueue::Choice> JobQueue::choose_node(
     const Hash& id, bool waits_for_thread, const google::protobuf::RepeatedField<uint64_t>& failed_on,
     const std::function<bool(const net::Peer&)>& is_shunned) const {
   const Job& job = jobs_.at(id);
   const Tenancy taken = tenancy();
-  using Drawbacks = std::tuple<bool, ptrdiff_t, size_t, bool>;
+  using Drawbacks = std::tuple<Fit, int64_t, ptrdiff_t, size_t, bool>;
   std::optional<std::tuple<Drawbacks, Time, double, uint64_t, net::Peer>> best;
   bool has_equal = false;
   for (const auto& [node, state] : nodes_) {
@@ -420,16 +424,20 @@ std::optional<JobQueue::Choice> JobQueue::choose_node(
     const size_t threads = std::max<size_t>(1, state.threads());
     if (waits_for_thread && use.roots >= threads) continue;
     const auto recent = users_.size() > 1 ? recent_roots_.find({job.user, node}) : recent_roots_.end();
-    const Drawbacks drawbacks{!fits(job, node, taken), std::ranges::count(failed_on, node.incarnation.low),
-                              use.narrow_roots / threads, state.is_preemptible()};
+    const Fit fit = fit_of(job, node, taken);
+    const Drawbacks drawbacks{fit, fit == Fit::kShould ? 0 : -static_cast<int64_t>(room_bytes(job, state)),
+                              std::ranges::count(failed_on, node.incarnation.low), use.narrow_roots / threads,
+                              state.is_preemptible()};
     if (best && drawbacks <= std::get<Drawbacks>(*best)) has_equal = drawbacks == std::get<Drawbacks>(*best);
     const std::tuple candidate{drawbacks, recent == recent_roots_.end() ? Time::min() : recent->second,
                                static_cast<double>(use.roots + 1) / static_cast<double>(threads),
                                affinity(job.program, node), node};
     if (!best || candidate < *best) best = candidate;
   }
-  if (!best || (std::get<0>(std::get<Drawbacks>(*best)) && (!job.start || waits_for_thread)))
-    return std::nullopt;
+  const Fit worst = job.start && !waits_for_thread ? Fit::kNot
+                    : tried_.contains(id)          ? Fit::kMay
+                                                   : Fit::kShould;
+  if (!best || std::get<Fit>(std::get<Drawbacks>(*best)) > worst) return std::nullopt;
   return Choice{std::get<net::Peer>(*best), has_equal};
 }
 

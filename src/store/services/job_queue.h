@@ -7,7 +7,7 @@
 //                  its turn has come, and a node has room
 //     waiting --------------------------------------------> started ------> removed
 //        ^                                                     |
-//        +-- short of memory that others hold, or of nodes ----+
+//        +-- short of memory or of nodes, or its turn ends ----+
 //
 // A job's *width* is the number of threads that it would keep busy. Until that has been measured, it is taken
 // from the same user's last job of the same program, and otherwise to be the whole cluster. Its memory is
@@ -16,22 +16,34 @@
 //
 //   - until their widths add up to a little more than the user's share of the threads;
 //   - beyond that, whenever those that run are all old, so that long jobs do not hold up short ones. Each
-//     further share's worth needs four times the age, so few long jobs ever run together;
-//   - and only where they fit in memory.
+//     further share's worth needs four times the age, so few long jobs ever run together. For rows, see
+//     below;
+//   - and only where they may fit in memory: see below.
 //
 // A job that looks short may pass those, a few at a time. It does unless the last job of its program and
 // arguments, or failing that of its program in the same burst of submissions, turned out to be long.
-// A sweep's rows keep to their turn, or they would take all such places.
+// A sweep's rows keep to their order, or they would take all such places.
 //
-// Note [Keeping room]
-// Jobs that overlap could keep a large one out for ever. But to keep room for it could hold up all others
-// behind a neighbour that never ends. So a job that has run short is patient for as long as it has waited:
+// Note [Room]
+// A node gives its memory to its jobs in the order of their first starts, which no restart changes. A job's
+// *room* on a node is what older jobs leave there, by the node's own count. So a job that has run short waits
+// only for older ones. Younger ones give way when it returns, and none is ever held back for it.
 //
-//   - Other jobs are held back only while it would fit without those that have run for under half of its
-//   wait.
-//     So a hold ends: either they do, or they grow old. And if jobs end at all, some hold is long enough.
-//   - Meanwhile jobs that look short still start, one by one, while together they hold next to nothing.
-//   - Once it has started, and for as long again as it had waited, no job is let in beside it on a chance.
+//   - A job *may fit* a node unless it has run short with as much room as it has there. Nothing else keeps it
+//     waiting for long.
+//   - It *should fit* if it also fits beside all the node's jobs, with each at its guessed size. A job that
+//     may fit and should not is *doubted*. It is tried after some seconds, and later jobs pass it meanwhile.
+//     The doubted jobs of one program are tried one by one, and less often the more of them have run short.
+//   - A run of a job that has run short leaves out the nodes that are *full*: older jobs leave it too little
+//     there. It gets each back once that has room. If it runs out of memory without them, it waits for all.
+//
+// Note [Making way]
+// A row is old once it has had twice the time that its sweep's rows have lately taken. Then the next may
+// start. But workers cost something even while they wait. So once a user has a few shares of rows running, or
+// many shares of any jobs, each job that starts ends another's *turn*: that of the newest old row, or of a
+// job of the lowest priority. That one takes a snapshot, and waits behind the jobs that have had fewer turns.
+// Its next is twice as long. So no row is kept from a turn, and the rows that started first run on to their
+// ends.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -78,7 +90,7 @@ class JobQueue {
   [[nodiscard]] bool is_waiting(const Hash& id) const { return !jobs_.at(id).start; }
   [[nodiscard]] bool is_held(const Hash& id) const { return jobs_.at(id).is_held; }
   [[nodiscard]] bool awaits_nodes(const Hash& id) const {
-    return are_nodes_away_ && jobs_.at(id).needs_all_nodes;
+    return are_nodes_away_ && jobs_.at(id).awaits_nodes;
   }
   [[nodiscard]] bool may_start(const Hash& id) const { return admitted_.contains(id); }
   // Those that have started or may start.
@@ -102,6 +114,11 @@ class JobQueue {
   [[nodiscard]] std::optional<Choice> choose_node(
       const Hash& id, bool waits_for_thread, const google::protobuf::RepeatedField<uint64_t>& failed_on,
       const std::function<bool(const net::Peer&)>& is_shunned) const;
+  // See Note [Room].
+  [[nodiscard]] std::set<net::Peer> full_nodes(const Hash& id) const;
+  // The job whose turn ends since this one has started, if any. It gives each only once. See Note [Making
+  // way].
+  std::optional<Hash> end_a_turn_for(const Hash& id, Time now);
 
  private:
   static constexpr double kUnknown = std::numeric_limits<double>::infinity();
@@ -119,7 +136,7 @@ class JobQueue {
     Guess seen;
     uint64_t nodes_working = 1;
     bool is_long = false;
-    bool is_guarded = false;  // See Note [Keeping room].
+    bool has_turn_ended = false;
     std::optional<uint64_t> held_bytes;
     // The counters when the width was last measured.
     double run_seconds = 0;
@@ -129,19 +146,24 @@ class JobQueue {
     std::string user;
     Hash program;  // With the user.
     Hash command;  // With the arguments too.
-    Hash burst;    // With the time at which the user last began to submit.
+    Hash burst;    // With the time at which the user last began to submit. A row has its sweep's id.
     bool is_row = false;
     int priority = 0;
     bool is_held = false;
     uint64_t submitted_unix_ms = 0;
     uint64_t asked_bytes = 0;
+    // These five are as in Lease.
+    uint64_t first_start = 0;
     uint64_t needed_bytes = 0;
-    bool needs_all_nodes = false;     // To start again.
-    std::optional<Time> short_since;  // Its first turn after it had run short.
+    bool needs_every_node = false;
+    bool awaits_nodes = false;
+    uint32_t turns = 0;
+    std::optional<Time> doubted_since;
     std::optional<Start> start;
   };
   struct Place {
     int64_t lowness = INT64_MIN;  // Its priority, negated.
+    uint32_t turns = 0;
     uint64_t submitted_unix_ms = 0;
     Hash id;
 
@@ -152,6 +174,7 @@ class JobQueue {
     Place first_short;  // No job that waits before it looks short.
     std::set<Hash> started;
     std::set<Hash> held;  // And not started.
+    size_t resting = 0;   // Of those that wait, how many have had a turn.
     double share = 1;     // Of the threads, as of the last plan.
     uint64_t burst_began_unix_ms = 0;
     uint64_t last_submitted_unix_ms = 0;
@@ -163,16 +186,12 @@ class JobQueue {
       size_t narrow_roots = 0;
       size_t jobs = 0;  // From here on, a job that spreads counts in `on_all` instead.
       uint64_t bytes = 0;
-      uint64_t ignored_bytes = 0;  // Of jobs that are taken to have ended.
     };
     absl::flat_hash_map<net::Peer, Node> nodes;
     Node on_all;
   };
-  struct Hold {
-    Hash id;
-    Time began;
-    Time ends;
-  };
+  // The best is first.
+  enum class Fit : uint8_t { kShould, kMay, kNot };
 
   [[nodiscard]] Guess guess_for(const Job& job) const;
   [[nodiscard]] double width_of(const Job& job) const;
@@ -180,42 +199,45 @@ class JobQueue {
   [[nodiscard]] double weight_of(const Job& job) const {
     return std::min(width_of(job), users_.at(job.user).share);
   }
-  [[nodiscard]] double weight_of(const User& user, int least_priority = INT_MIN,
-                                 Time started_after = Time::min()) const;
-  [[nodiscard]] uint64_t bytes_of(const Job& job) const;
+  [[nodiscard]] double weight_of(const User& user, int least_priority = INT_MIN) const;
   static Place place_for(const Hash& id, const Job& job) {
-    return {-int64_t{job.priority}, job.submitted_unix_ms, id};
+    return {-int64_t{job.priority}, job.turns, job.submitted_unix_ms, id};
   }
   void divide_threads();
   // What may be added to the started jobs, if it has that priority.
   [[nodiscard]] double room_for(const User& user, int priority, Time now) const;
-  [[nodiscard]] Tenancy tenancy(Time started_by = kNever) const;
-  [[nodiscard]] bool has_room(const Job& job, const net::Peer& node, const Tenancy& tenancy) const;
-  [[nodiscard]] bool fits(const Job& job, const net::Peer& node, const Tenancy& tenancy) const;
-  [[nodiscard]] bool fits(const Job& job, const Tenancy& tenancy) const;
+  // With `shares` of its user's jobs running.
+  [[nodiscard]] bool is_young(const Job& job, double shares, Time now) const;
   void enqueue(const Hash& id);
   void dequeue(const Hash& id, const Job& job);
-  void admit(const User& user, const Tenancy& tenancy, Time now, std::vector<Hash>& crowded);
+  void admit(const User& user, const Tenancy& tenancy, Time now);
   void admit_short(User& user, const Tenancy& tenancy);
-  // These three are in job_queue_room.cc.
-  void guard(Time now);
-  void keep_room(const std::vector<Hash>& crowded, Time now);
-  [[nodiscard]] bool lets_one_pass(const Hold& hold) const;
+
+  // These are in job_queue_room.cc.
+  [[nodiscard]] uint64_t guessed_bytes(const Job& job) const;
+  [[nodiscard]] Tenancy tenancy() const;
+  [[nodiscard]] static uint64_t room_bytes(const Job& job, const NodeState& node);
+  // No more than a job could have anywhere.
+  [[nodiscard]] uint64_t attainable(const Job& job, uint64_t bytes) const;
+  [[nodiscard]] Fit fit_of(const Job& job, const net::Peer& node, const Tenancy& tenancy) const;
+  [[nodiscard]] Fit fit_of(const Job& job, const Tenancy& tenancy) const;
+
   [[nodiscard]] bool looks_short(const Job& job) const;
   void learn_length(const Job& job, bool is_long);
   Guess& learn(const Job& job);
 
   const Roster::Nodes& nodes_;
   absl::flat_hash_map<Hash, Job, JobIdHash> jobs_;
-  std::map<std::string, User> users_;                               // Those with jobs.
-  absl::flat_hash_map<Hash, Guess> guesses_;                        // By program.
-  absl::flat_hash_map<Hash, bool> was_long_;                        // By burst, and by command.
+  std::map<std::string, User> users_;         // Those with jobs.
+  absl::flat_hash_map<Hash, Guess> guesses_;  // By program.
+  absl::flat_hash_map<Hash, bool> was_long_;  // By burst, and by command.
+  absl::flat_hash_map<Hash, double>
+      row_seconds_;  // By sweep: about the longest that its rows have lately taken.
   std::map<std::pair<std::string, net::Peer>, Time> recent_roots_;  // By user and node.
   Weights weights_;
-  std::optional<Hold> hold_;
   bool are_nodes_away_ = false;
   std::set<Hash> admitted_;  // These four are as of the last plan.
-  bool has_guarded_ = false;
+  std::set<Hash> tried_;     // Of those, the ones that are doubted.
   double threads_ = 1;
   uint64_t largest_node_bytes_ = 0;
 };

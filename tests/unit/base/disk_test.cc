@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <seccomp.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <random>
@@ -73,9 +74,30 @@ TEST_F(SmallDisk, WhatIsFreedWhileItIsFrozenIsNotOverwritten) {
   EXPECT_EQ(contents(disk_.write("more")), "more");
 }
 
-TEST(Disk, WithoutAFolderItHasNoRoom) {
+TEST_F(SmallDisk, WhatHasBeenFreedGoesBackToTheFileSystem) {
+  const auto taken_bytes = [&] {
+    struct stat status{};
+    EXPECT_EQ(fstat(file_, &status), 0);
+    return static_cast<size_t>(status.st_blocks) * 512;
+  };
+  std::optional<Disk::Extent> dead = disk_.write(std::string(kAllowanceBytes / 2, 'x'));
+  const std::optional<Disk::Extent> kept = disk_.write("kept");
+  std::shared_ptr<void> freeze = disk_.freeze();
+  dead.reset();
+  disk_.trim();
+  EXPECT_GT(taken_bytes(), kAllowanceBytes / 2);
+  freeze.reset();
+  disk_.trim();
+  EXPECT_EQ(taken_bytes(), 4096);
+  EXPECT_EQ(contents(kept), "kept");
+  const std::string rest(disk_.room_bytes(), 'y');
+  EXPECT_EQ(contents(disk_.write(rest)), rest);
+}
+
+TEST(Disk, AFolderThatTakesNoFileIsAFaultAndNotTheRunsOwnLimit) {
   Disk disk(Disk::make_file("/dev/null/folder", kAllowanceBytes));
   EXPECT_FALSE(disk.write("some bytes"));
+  EXPECT_EQ(disk.refusals(), 1);
 }
 
 TEST(Disk, AFolderThatHasGoneIsMadeAgain) {

@@ -1,8 +1,6 @@
 // The queue, and the limits on a job's time.
 #include <gmock/gmock.h>
 
-#include <deque>
-
 #include "store/services/job_queue.h"
 #include "unit/store/world.h"
 
@@ -89,6 +87,17 @@ TEST_F(Queue, OneUsersSweepHoldsUpNobodyElse) {
   EXPECT_LT(seconds_since(start), 0.2);
 }
 
+TEST_F(Queue, RisingPrioritiesBringNoMoreAndMoreWorkers) {
+  std::vector<Hash> jobs;
+  for (int priority = 1; priority <= 24; ++priority) {
+    jobs.push_back(world.submit({.text = "wide", .run_ms = 5000, .priority = priority}));
+    world.network.run_for(500ms);
+    ASSERT_EQ(world.status(jobs.back()).state(), RUNNING);
+  }
+  EXPECT_LE(world.log.most_running, 17);
+  EXPECT_THAT(ends_of(jobs), Each(SAVED));
+}
+
 TEST_F(Queue, JobsThatFitOnlyAloneWaitForEachOther) {
   EXPECT_THAT(ends_of(submit(20, {.text = "large", .run_ms = 5000})), Each(SAVED));
   int starts = 0;
@@ -142,56 +151,12 @@ TEST_F(Queue, TheLimitOnProcessorTimeCountsRunsThatRanShort) {
   EXPECT_NEAR(cpu_seconds_of_all_runs(status.stats()), 40, 1);
 }
 
-// Ann's later jobs overlap, and each holds a fifth of the only node.
-TEST(WholeNode, AJobThatNeedsOneIsNotPassedForEver) {
-  const net::Peer node = net::Peer::any_at(World::node_address(0));
-  Roster::Nodes nodes;
-  nodes[node].set_threads(8);
-  nodes[node].set_memory_bytes(kToyNodeBytes);
-  Lease lease;
-  lease.set_node(node.bytes());
-  Stats stats;
-  (*stats.mutable_more())["max_node_live_bytes"] = kToyNodeBytes / 5.0;
-  JobQueue queue(nodes);
-  Time now{};
-  const auto add = [&](const std::string& user) {
-    now += 10s;
-    JobRecord record;
-    record.set_user(user);
-    record.set_submitted_unix_ms((now - Time{}) / 1ms);
-    const Hash id = Hash::of(std::to_string(record.submitted_unix_ms()));
-    queue.add(id, record);
-    return id;
-  };
-  const auto start = [&](const Hash& id) {
-    queue.on_start(id, lease, now);
-    queue.on_report(id, stats, {});
-    return id;
-  };
-
-  Hash running = start(add("ann"));
-  const Hash large = start(add("bob"));
-  queue.put_back(large, kToyNodeBytes / 10 * 9);
-  for (int passed = 0; passed < 1000 && !queue.may_start(large); ++passed) {
-    const Hash next = add("ann");
-    queue.plan(now);
-    queue.remove(std::exchange(running, queue.may_start(next) ? start(next) : next), std::nullopt);
-    queue.plan(now);
-  }
-  EXPECT_TRUE(queue.may_start(large));
-
-  queue.remove(running, std::nullopt);
-  queue.plan(now);
-  EXPECT_TRUE(queue.may_start(large));
-}
-
 // One node with threads to spare, and jobs that each hold a fifth of it unless they are said to be large.
 class KeepingRoom : public testing::Test {
  protected:
   KeepingRoom() {
     nodes[node].set_threads(64);
     nodes[node].set_memory_bytes(kToyNodeBytes);
-    lease.set_node(node.bytes());
   }
 
   Hash add(const std::string& user) {
@@ -202,17 +167,38 @@ class KeepingRoom : public testing::Test {
     queue.add(id, record);
     return id;
   }
-  Hash start(const Hash& id, double bytes = kToyNodeBytes / 5.0) {
+  Hash start(const Hash& id, uint64_t bytes = kToyNodeBytes / 5) {
     Stats stats;
     stats.set_run_seconds(2);
     stats.set_cpu_seconds(2);
-    (*stats.mutable_more())["max_node_live_bytes"] = bytes;
+    (*stats.mutable_more())["max_node_live_bytes"] = static_cast<double>(bytes);
+    Lease lease;
+    lease.set_node(node.bytes());
+    lease.set_first_start(first_starts.try_emplace(id, first_starts.size() + 1).first->second);
     queue.on_start(id, lease, now);
     queue.on_report(id, stats, {});
+    set_holding(id, bytes);
     return id;
   }
+  void end(const Hash& id) {
+    queue.remove(id, std::nullopt);
+    set_holding(id, 0);
+  }
+  void set_holding(const Hash& id, uint64_t bytes) {
+    holdings[first_starts.at(id)] = bytes;
+    if (bytes == 0) holdings.erase(first_starts.at(id));
+    NodeState& state = nodes[node];
+    state.clear_tenants();
+    state.clear_live_bytes();
+    for (const auto& [first_start, held_bytes] : holdings) {
+      NodeState::Tenant& tenant = *state.add_tenants();
+      tenant.set_first_start(first_start);
+      tenant.set_bytes(held_bytes);
+      state.set_live_bytes(state.live_bytes() + held_bytes);
+    }
+  }
   Hash add_large() {
-    const Hash id = start(add("bob"));
+    const Hash id = start(add("bob"), 0);
     queue.put_back(id, kToyNodeBytes / 10 * 9);
     queue.plan(now);
     return id;
@@ -229,55 +215,47 @@ class KeepingRoom : public testing::Test {
   const net::Peer node = net::Peer::any_at(World::node_address(0));
   Roster::Nodes nodes;
   JobQueue queue{nodes};
-  Lease lease;
+  std::map<Hash, uint64_t> first_starts;
+  std::map<uint64_t, uint64_t, std::greater<>> holdings;  // By first start.
   Time now{};
   uint64_t submissions = 0;
 };
 
-TEST_F(KeepingRoom, ASweepOfAnyLengthMakesWayAndStaysOutWhileTheLargeJobRuns) {
-  constexpr Duration kLength = 100s;
-  std::deque<std::pair<Time, Hash>> running{{now, start(add("ann"))}};
+TEST_F(KeepingRoom, LaterJobsThatOverlapNeitherKeepALargeOneOutNorWaitForIt) {
+  const Hash older = start(add("ann"));
   const Hash large = add_large();
-  Hash next = add("ann");
-  while (!is_let_in(large, {})) {
-    ASSERT_LT(now, Time{} + 5 * kLength);
-    if (queue.may_start(next) && (running.empty() || now - running.back().first > kLength / 3))
-      running.emplace_back(now, start(std::exchange(next, add("ann"))));
-    if (running.empty() || now - running.front().first < kLength) continue;
-    queue.remove(running.front().second, std::nullopt);
-    running.pop_front();
+  EXPECT_FALSE(is_let_in(large, 100s));
+  Hash running = start(add("ann"));
+  end(older);
+  for (const Time deadline = now + 15s; !is_let_in(large, {});) {
+    ASSERT_LT(now, deadline);
+    const Hash next = add("ann");
+    ASSERT_TRUE(is_let_in(next, {}));
+    end(std::exchange(running, start(next)));
   }
-  EXPECT_FALSE(queue.may_start(next));
-  start(large, kToyNodeBytes * 0.7);
-  EXPECT_FALSE(is_let_in(next, kLength));
-  EXPECT_TRUE(is_let_in(next, 5 * kLength));
+  EXPECT_TRUE(queue.choose_node(large, false, {}, [](const net::Peer&) { return false; }));
 }
 
 TEST_F(KeepingRoom, NobodyWaitsBehindAnOlderJobThatNeverEnds) {
   start(add("ann"));
-  add_large();
+  const Hash large = add_large();
   for (int i = 0; i < 10; ++i, now += 1h) {
     const Hash later = add("ann");
     ASSERT_TRUE(is_let_in(later, {}));
-    queue.remove(start(later), std::nullopt);
+    ASSERT_FALSE(queue.may_start(large));
+    end(start(later));
   }
 }
 
-TEST_F(KeepingRoom, BehindALaterOneOthersWaitNoLongerThanTheLargeJobHadAndShortOnesNotAtAll) {
-  const Hash first = start(add("ann"));
-  add_large();
-  now += 100s;
-  start(add("ann"));
-  queue.remove(first, std::nullopt);
-  now += 1s;
-  const Hash later = add("ann");
-  EXPECT_FALSE(is_let_in(later, 10s));
-  for (const std::string user : {"cat", "dan"}) {
-    const Hash trial = add(user);
-    EXPECT_TRUE(is_let_in(trial, {}));
-    start(trial, 1000);
-  }
-  EXPECT_TRUE(is_let_in(later, 100s));
+TEST_F(KeepingRoom, JobsThatAreOnlyGuessedToBeLargeAreTriedOneByOne) {
+  start(add("ann"), kToyNodeBytes / 2);
+  const Hash first = add("ann");
+  const Hash second = add("ann");
+  EXPECT_FALSE(is_let_in(first, 5s));
+  EXPECT_TRUE(is_let_in(first, 10s));
+  EXPECT_FALSE(queue.may_start(second));
+  end(start(first, 1000));
+  EXPECT_TRUE(is_let_in(second, 15s));
 }
 
 TEST_F(KeepingRoom, ANodeIsGivenNoMoreJobsThanItHasAddressesFor) {
@@ -289,7 +267,7 @@ TEST_F(KeepingRoom, ANodeIsGivenNoMoreJobsThanItHasAddressesFor) {
     return queue.choose_node(next, false, {}, [](const net::Peer&) { return false; }).has_value();
   };
   EXPECT_FALSE(has_place());
-  queue.remove(last, std::nullopt);
+  end(last);
   EXPECT_TRUE(has_place());
 }
 

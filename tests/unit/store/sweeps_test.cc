@@ -89,6 +89,23 @@ TEST_F(Sweeps, GoOnPastRowsThatNeverEnd) {
   EXPECT_GT(world.status(row_id(id, 700)).stats().cpu_seconds(), 1);
 }
 
+TEST_F(Sweeps, GiveEveryRowATurnHoweverManyNeverEnd) {
+  constexpr uint32_t kEndless = 36;
+  sweep.rows = kEndless + 1;
+  for (uint32_t row = 1; row <= kEndless; ++row) sweep.other_run_ms[row] = ToySweep::kEndless;
+  const Hash id = submit();
+  world.network.run_for(3min);
+  run_until_saved(id, 1);
+  EXPECT_LE(world.log.most_running, 5 * world.nodes.size());
+}
+
+TEST_F(Sweeps, EndThoughAllTheirRowsOutlastTheirFirstTurns) {
+  sweep = {.rows = 24, .run_ms = 20'000};
+  const Hash id = submit();
+  world.network.run_for(24 * 20s / world.nodes.size() * 5 / 4);
+  EXPECT_EQ(world.status(id).state(), SAVED);
+}
+
 TEST_F(Sweeps, ApplyLimitsToEachRow) {
   sweep.common.limit_seconds = 0.3;
   sweep.other_run_ms = {{2, ToySweep::kEndless}, {600, ToySweep::kEndless}};

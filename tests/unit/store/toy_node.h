@@ -139,7 +139,6 @@ class ToyNode : public net::Process, NodeLink::Listener {
 
   struct Run {
     RootOrder order;
-    Time started;
     Time ticked;
     Time ticks;
     Duration left;
@@ -171,14 +170,21 @@ class ToyNode : public net::Process, NodeLink::Listener {
     runs_.erase(job);
   }
   [[nodiscard]] NodeUse use() const override {
-    return {.memory_limit_bytes = kToyNodeBytes, .crash = crash_};
+    NodeUse use{.memory_limit_bytes = kToyNodeBytes, .crash = crash_};
+    for (const auto& [job, run] : runs_) {
+      if (!says(run.block, "large")) continue;
+      use.live_bytes += kLargeBytes;
+      use.tenants.emplace_back().set_first_start(run.order.first_start());
+      use.tenants.back().set_bytes(kLargeBytes);
+    }
+    std::ranges::sort(use.tenants, std::greater{}, &NodeState::Tenant::first_start);
+    return use;
   }
 
   void run_root(const RootOrder& order, Time now) override {
     const Hash job = Hash::from_bytes(order.job());
     LAZULI_CHECK(!runs_.contains(job));
     runs_[job] = {.order = order,
-                  .started = now,
                   .ticked = now,
                   .ticks = now,
                   .left = std::chrono::milliseconds(std::stoi(order.arguments(1))),
@@ -229,7 +235,7 @@ class ToyNode : public net::Process, NodeLink::Listener {
 
   bool give_way(const Hash& job, const Run& run) {
     const auto crowds = [&](const auto& other) {
-      return other.second.started < run.started && says(other.second.block, "large");
+      return other.second.order.first_start() < run.order.first_start() && says(other.second.block, "large");
     };
     if (!says(run.block, "large") || std::ranges::none_of(runs_, crowds)) return false;
     Progress progress;

@@ -1,0 +1,47 @@
+// What the dispatcher does for Note [Room] and Note [Making way].
+#include "store/services/dispatcher.h"
+
+namespace lazuli::store {
+
+// Modulo 3 it is this replica, as an attempt is. A wrong clock only changes which job gives way.
+uint64_t Dispatcher::next_first_start() {
+  constexpr uint64_t kStartsPerMs = 1000;
+  last_first_start_ = std::max(last_first_start_ + 1, clock_.unix_ms() * kStartsPerMs);
+  return last_first_start_ * kReplicas + peers_.self();
+}
+
+// Another replica may have given the order, so at first it takes every node to have been left out.
+void Dispatcher::tell_of_freed_nodes(Job& job) {
+  constexpr Duration kInterval = 1s;
+  Root& root = job.root.value();
+  if (root.lease.needed_bytes() == 0 || !root.seen_alive || (root.full_nodes && root.full_nodes->empty()) ||
+      now() < std::max(root.since, root.full_nodes_seen) + kInterval)
+    return;
+  root.full_nodes_seen = now();
+  const std::set<net::Peer> full_now = queue_.full_nodes(job.id);
+  std::set<net::Peer> still_full;
+  Request request;
+  request.mutable_update_root()->set_job(bytes_of(job.id));
+  for (const auto& [node, state] : roster_.nodes()) {
+    if (root.full_nodes && !root.full_nodes->contains(node)) continue;
+    if (full_now.contains(node)) {
+      still_full.insert(node);
+    } else {
+      request.mutable_update_root()->add_freed_nodes(node.bytes());
+    }
+  }
+  root.full_nodes = std::move(still_full);
+  if (request.update_root().freed_nodes_size() > 0) rpc_.notify(root.node, request);
+}
+
+// It is as if the job were held, and released at once.
+Task<> Dispatcher::end_turn(JobPointer job) {
+  co_await await_last_snapshot(job->id);
+  if (job->ended || !job->root || job->root->lease.is_over()) co_return;
+  Lease lease = job->root->renewed_lease();
+  lease.set_has_made_way(true);
+  lease.set_turns(lease.turns() + 1);
+  take_back(*job, std::move(lease));
+}
+
+}  // namespace lazuli::store
