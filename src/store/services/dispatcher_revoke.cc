@@ -40,8 +40,9 @@ Task<> Dispatcher::cancel_sweep(Hash id, std::string reason) {
     *own.mutable_stats() = row->root->stats();
     records.push_back(outcome_record(row->id, 0, own));
   }
-  if (co_await settle(quorum_, id, std::move(outcome)) && !records.empty())
-    co_await succeeds(quorum_.write(std::move(records)));
+  // A replica that is behind would otherwise read all the rows again at each patrol.
+  if (!co_await settle(quorum_, id, std::move(outcome))) co_return end(id);
+  if (!records.empty()) co_await succeeds(quorum_.write(std::move(records)));
 }
 
 Task<> Dispatcher::cancel(JobPointer job) {
@@ -56,6 +57,9 @@ Task<> Dispatcher::cancel(JobPointer job) {
 
 // The revocation may be on this replica alone.
 Task<> Dispatcher::cancel_if_revoked(Job& job) {
+  // One row cancels the whole sweep.
+  const auto is_before = [&](const JobPointer& row) { return row->tending && row->id < job.id; };
+  if (is_row(job.id) && std::ranges::any_of(rows_of(submission_of(job.id)), is_before)) co_return;
   const UserView seen = co_await read_user(quorum_, job.record->user());
   seen.view.require_certain();
   co_await quorum_.write_back(seen.view);

@@ -348,7 +348,11 @@ Task<Reply> JobService::cancel(const net::Identity& identity, Hash id) {
   // Its answer may have to deny a result.
   if (!seen.outcome) seen.view.require_certain(seen.job.value().witnesses());
   if (is_sweep(id)) {
-    co_await dispatcher_.cancel_sweep(id, {});
+    // This only spares reading the rows of one that has ended. Their outcomes may be here alone.
+    co_await index_.update();
+    const JobIndex::Entry* known = index_.find(id);
+    if (known == nullptr || !known->final_state() || !co_await succeeds(share_rows(id)))
+      co_await dispatcher_.cancel_sweep(id, {});
     co_return co_await report(id, co_await look_up(identity, id), false);
   }
   co_await dispatcher_.await_last_snapshots(id);
