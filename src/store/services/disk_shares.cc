@@ -69,6 +69,8 @@ Task<> DiskShares::require_room_for_upload(std::string user, Hash upload, uint64
     const auto begun = folders_.find(upload);
     check_user(user, bytes - std::min(bytes, begun == folders_.end() ? 0 : begun->second.bytes));
   });
+  const auto account = users_.find(user);
+  require_seen(user, account == users_.end() ? 0 : account->second.all_bytes());
 }
 
 Task<> DiskShares::require_room_for_copy(std::string user, uint64_t bytes) {
@@ -129,8 +131,9 @@ void DiskShares::check_job(const Hash& job) {
   if (is_row(job) && are_disks_full()) unavailable("{}", kFullMessage);
   const Account* owner = owner_of(job);
   require_counts(owner != nullptr ? owner->first : "");
-  const std::optional<std::string> excess = owner != nullptr ? excess_of_kept(*owner) : std::nullopt;
-  if (!excess) return;
+  if (owner == nullptr) return;
+  const std::optional<std::string> excess = excess_of_kept(*owner);
+  if (!excess) return require_passing_room(*owner);
   if (!allowances_.quota_of(owner->first)) {
     if (are_disks_full()) unavailable("{}", kFullMessage);
     const auto [over, is_new] = over_share_since_.try_emplace(owner->first, executor_.now());
@@ -138,6 +141,23 @@ void DiskShares::check_job(const Hash& job) {
     if (executor_.now() < over->second + kSettlingTime) unavailable("{}", kFullMessage);
   }
   refuse("{}: {}", *excess, kAdvice);
+}
+
+// Unfinished uploads fail no job. But while they take room, the job could fill the disks, and so it waits.
+void DiskShares::require_passing_room(const Account& owner) {
+  const auto& [user, charges] = owner;
+  require_seen(user, charges.kept_bytes);
+  if (loose_bytes_ == 0 || allowances_.quota_of(user)) return;
+  const uint64_t bytes = charges.kept_bytes + charges.loose_bytes;
+  if (excess(user, bytes, 0, merger_.free_bytes(UINT64_MAX)) &&
+      excess(user, bytes, 0, merger_.most_free_bytes()))
+    unavailable("unfinished uploads take the room that its result needs: run `lazuli prune --uploads`");
+}
+
+void DiskShares::require_seen(const std::string& user, uint64_t counted_bytes) {
+  const uint64_t bytes = unseen_bytes(user);
+  if (bytes > 0 && excess(user, counted_bytes, bytes, merger_.free_bytes(UINT64_MAX)))
+    unavailable("{}", kLagMessage);
 }
 
 const DiskShares::Account* DiskShares::owner_of(const Hash& job) const {

@@ -12,10 +12,12 @@
 //
 // The counts follow this replica's log, and are made again in each life, in the background. A replica that
 // is short of room leaves chunks out, and so cannot count them. It sends whoever brings one to its peers.
+// So does one whose disk lags, once the chunks that it has passed on could put their user over the limit.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <map>
 #include <string>
 
@@ -23,6 +25,17 @@
 #include "store/services/allowances.h"
 
 namespace lazuli::store {
+
+inline constexpr std::string_view kLagMessage = "a replica's disk is too far behind to count what is stored";
+
+inline Record summary_of(const Record& record) {
+  Record summary;
+  summary.set_key(record.key());
+  summary.set_rank(record.rank());
+  summary.set_checksum(record.checksum());
+  summary.set_value_bytes(record.value().size());
+  return summary;
+}
 
 class DiskShares {
  public:
@@ -45,6 +58,8 @@ class DiskShares {
   // Timelines take at most half of what their user may keep.
   bool has_room_for_timeline(const Hash& job, uint64_t bytes);
 
+  // A majority has the chunk, which this replica has admitted. Without a user, it is a job's.
+  void on_written(const Record& summary, std::string user = {});
   // Has the log read soon.
   void on_stored() { resting_.set(true); }
   [[nodiscard]] std::map<std::string, uint64_t> bytes_by_user() const;
@@ -74,10 +89,19 @@ class DiskShares {
     absl::flat_hash_map<Account*, uint32_t> holders;  // How many of each user's jobs have it.
   };
 
+  // Chunks that this replica has admitted, and may not have stored yet.
+  struct Unseen {
+    std::deque<Record> summaries;
+    uint64_t bytes = 0;
+  };
+
   Task<> judge(std::function<void()> check);
   Task<std::optional<Outcome>> failure_of(std::function<void()> check);
   void check_user(const std::string& user, uint64_t more_bytes) const;
   void check_job(const Hash& job);
+  void require_passing_room(const Account& owner);
+  void require_seen(const std::string& user, uint64_t counted_bytes);
+  uint64_t unseen_bytes(const std::string& user);
   [[nodiscard]] const Account* owner_of(const Hash& job) const;
   void require_counts(const std::string& user) const;
   Task<> watch(std::string user);
@@ -113,6 +137,7 @@ class DiskShares {
   std::map<std::string, Charges> users_;
   uint64_t loose_bytes_ = 0;                      // Of all users.
   std::map<std::string, Time> over_share_since_;  // Of users whose results wait, while disks are not full.
+  std::map<std::string, Unseen> unseen_;          // By user.
   absl::flat_hash_map<Hash, Folder> folders_;
 };
 

@@ -35,6 +35,7 @@ bool DiskShares::read_page() {
     position_ = 0;
     folders_.clear();
     users_.clear();
+    unseen_.clear();
     loose_bytes_ = 0;
   }
   const std::vector<Record> page = ledger_.log(position_, kPageRecords);
@@ -136,6 +137,23 @@ void DiskShares::count(const Record& summary) {
     folder.bytes += bytes;
     if (kind == Kind::kTrace) folder.timeline_bytes += bytes;
   });
+}
+
+void DiskShares::on_written(const Record& summary, std::string user) {
+  if (const Account* owner = user.empty() ? owner_of(folder_of(summary.key())) : nullptr) user = owner->first;
+  if (user.empty() || user == kOperator) return;
+  Unseen& unseen = unseen_[user];
+  unseen.summaries.push_back(summary);
+  unseen.bytes += summary.value_bytes();
+}
+
+uint64_t DiskShares::unseen_bytes(const std::string& user) {
+  const auto found = unseen_.find(user);
+  if (found == unseen_.end()) return 0;
+  Unseen& unseen = found->second;
+  for (; !unseen.summaries.empty() && !ledger_.lacks(unseen.summaries.front()); unseen.summaries.pop_front())
+    unseen.bytes -= unseen.summaries.front().value_bytes();
+  return unseen.bytes;
 }
 
 DiskShares::Account* DiskShares::account_of(const std::string& user) {

@@ -206,13 +206,19 @@ Task<Reply> JobService::input_chunk(const GetChunk& request) {
 
 Task<> JobService::put_result(PutChunk& request) {
   const Hash id = Hash::from_bytes(request.folder());
+  // Without the job's record, this replica knows of no user to charge.
+  if (!ledger_.has(Kind::kJob, submission_of(id)) && !ledger_.has_ended(id) &&
+      co_await fetch_record(quorum_, id))
+    unavailable("{}", kLagMessage);
   const std::optional<Outcome> failure = co_await shares_.excess_of(id);
   if (!failure) {
     std::vector<Record> records;
     records.push_back(chunk_record(id, std::move(*request.mutable_data())));
     if (request.plain_bytes() > 0)
       records.push_back(place_record(records.front(), request.index(), request.plain_bytes()));
-    co_return co_await quorum_.write(std::move(records));
+    const Record summary = summary_of(records.front());
+    co_await quorum_.write(std::move(records));
+    co_return shares_.on_written(summary);
   }
   co_await settle(quorum_, id, *failure);
   refuse("{}", failure->error());

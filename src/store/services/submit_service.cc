@@ -95,7 +95,10 @@ Task<Reply> SubmitService::prepare(Asker asker, Prepare& request) {
 Task<> SubmitService::put_input(const net::Identity& identity, PutChunk& request) {
   const Hash upload = upload_folder(identity, request.folder());
   co_await shares_.require_room_for_upload(identity.user, upload, request.upload_bytes());
-  co_await uploads_.stage(identity.user, chunk_record(upload, std::move(*request.mutable_data())));
+  Record chunk = chunk_record(upload, std::move(*request.mutable_data()));
+  const Record summary = summary_of(chunk);
+  co_await uploads_.stage(identity.user, std::move(chunk));
+  if (!identity.is_member()) shares_.on_written(summary, identity.user);
 }
 
 // The client may share the clock of a replica, so only the third replica can say which of two is wrong.

@@ -137,6 +137,29 @@ TEST_F(Charges, ADatabaseThatWasSetAsideFailsNoJob) {
   EXPECT_EQ(world.wait(sweep).error(), "");
 }
 
+TEST_F(Charges, AResultWaitsWhileAnUnfinishedUploadLeavesItsUserNoRoom) {
+  const Hash job = world.submit({.output_bytes = kChunkBytes, .run_ms = 5000}, ada);
+  abandon_upload(ada, kReserveBytes / kChunkBytes + 4);
+  set_free(kReserveBytes + kChunkBytes);
+  world.network.run_for(15s);
+  EXPECT_EQ(world.status(job).state(), RUNNING);
+  world.run(ada, ada.session->sweep_uploads({}));
+  EXPECT_EQ(world.wait(job).state(), SAVED);
+}
+
+TEST_F(Charges, AReplicaWhoseDiskStallsLetsNobodyPassAQuota) {
+  set_quota("ada", 2 * kChunkBytes);
+  const World::User stalled = world.connect_only_to(0, ada.identity);
+  const Toy large{.output_bytes = 24 * kChunkBytes, .run_ms = 500};
+  const Hash known = world.submit(large, stalled);
+  world.network.run_for(200ms);
+  world.store.disk(0).max_sync_time = 1000h;
+  const Hash unknown = world.submit(large, stalled);
+  const World::User other = world.connect_only_to(1);
+  for (const Hash& job : {known, unknown})
+    EXPECT_EQ(failure_kind(world.run(other, other.session->wait(job, {}))), "quota");
+}
+
 TEST_F(Charges, ARepeatFindsItsJobThoughItsUploadDoesNotFit) {
   set_quota("ada", 20 * kChunkBytes);
   const Toy toy{.text = "input forever", .input = toy_bytes("input", 15 * kChunkBytes + 7), .key = "k"};
