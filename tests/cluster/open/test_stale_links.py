@@ -1,0 +1,128 @@
+"""Links between members should cost nothing while they are not needed, and should not outlive their nodes."""
+
+import json
+import subprocess
+import time
+
+from fleet import NEVER, on_fleets, repeat
+from harness import wait_for
+from known_bugs import known_bug
+from lab import PORT, system
+from stage import JOB, PROGRAMS, SHORT, comes_true, final_status, in_lab, setting_up, start
+
+CLOSED = f"tcp dport {PORT} reject with tcp reset"
+
+
+def cut_power(lab):
+    """Nobody hears the nodes' connections close. They can start again at the same addresses."""
+    time.sleep(2)  # A connection that is in use would be found dead.
+    for node in lab.nodes:
+        system("ip", "link", "delete", node.name)
+        node.kill()
+        node.holder.kill()
+        node.holder.wait()
+    wait_for(lambda: not lab.operator.node_names(), "the nodes to leave the list")
+    for node in lab.nodes:
+        node.holder = subprocess.Popen(["unshare", "--net", "sleep", "infinity"])
+        node.enter = lab.entrances[node.host] = ["nsenter", f"--net=/proc/{node.holder.pid}/ns/net"]
+        node.plug_in()
+    for enter in lab.entrances.values():
+        system(*enter, "ip", "neighbour", "flush", "all")
+
+
+def join(lab, *homes):
+    """Starts what is not running. Each node joins the replica of that number."""
+    for node, home in zip(lab.nodes, homes):
+        lab.cut([node.host], [replica.host for replica in lab.replicas if replica is not lab.replicas[home]], CLOSED)
+    start(lab)
+    lab.mend_links()
+
+
+def start_afresh(lab, *homes):
+    for member in lab.members:
+        member.kill()
+    lab.mend_links()
+    join(lab, *homes)
+
+
+@known_bug("a replica's dead connection to a node's earlier life makes the new life seem stale")
+@in_lab(nodes=3)
+def test_a_node_gets_rows_after_a_loss_of_power(lab):
+    """Whichever replica starts the sweep, two of the nodes have not dialled it since."""
+    rows = range(1, 13)
+    (lab.folder / "rows").write_text("".join(f"{row}\n" for row in rows))
+
+    def nodes_without_rows():
+        sweep = lab.operator.submit("--time-limit=120", "--each", lab.folder / "rows", JOB, "--", "spin", 2)
+        assert final_status(lab.operator, sweep)["state"] == "saved"
+        return {node.name for node in lab.nodes} - {lab.operator.status(f"{sweep}:{row}")["root"] for row in rows}
+
+    def attempt():
+        with setting_up():
+            start_afresh(lab, 0, 1, 2)
+            wait_for(lambda: not nodes_without_rows(), "a sweep that uses every node", seconds=40)
+            cut_power(lab)
+            join(lab, 0, 1, 2)
+            idle = nodes_without_rows()
+        assert not idle
+
+    repeat(attempt)
+
+
+@known_bug("probes fail on a dead connection that the node's earlier life had dialled")
+@in_lab(nodes=1)
+def test_a_node_is_listed_as_reachable_after_a_loss_of_power(lab):
+    """A node is probed by the replica before the one that it has joined. Closed ports see to it that the second
+    life's prober, replica1, has an idle connection which the first life had dialled."""
+    node, = lab.nodes
+
+    def is_marked():
+        listed = json.loads(lab.operator.call("cluster", "nodes", "--json").stdout or "[]")
+        return any(not each["reachable"] for each in listed)
+
+    def attempt():
+        with setting_up():
+            start_afresh(lab, 0)
+            lab.cut([lab.replicas[1].host], [node.host], CLOSED)
+            assert final_status(lab.operator, lab.operator.submit("--time-limit=120", *SHORT))["state"] == "saved"
+            cut_power(lab)
+            join(lab, 2)
+        assert not comes_true(is_marked, seconds=15)
+
+    repeat(attempt)
+
+
+@known_bug("a node watches each peer that it has had a letter for, until the job ends")
+@on_fleets(**NEVER, LAZULI_SWITCHES="-race")
+def test_few_pairs_of_nodes_talk_once_a_table_is_finished(fleet):
+    machines = range(1, 13)
+
+    def talking_pairs():
+        before = fleet.bytes_sent()
+        time.sleep(3)
+        return len({frozenset(pair) for pair in fleet.bytes_sent() - before})
+
+    with setting_up():
+        fleet.join(*machines)
+        job = fleet.submit("--time-limit=600", PROGRAMS / "QuietAfterTable.hs", "--", 21)
+        wait_for(lambda: "searched" in fleet.ok("log", job), "the search to end", seconds=120)
+    assert comes_true(lambda: talking_pairs() < 3 * len(machines), seconds=8), talking_pairs()
+
+
+@known_bug("a share can overtake the invitation, and its node's answer is taken for a loss")
+@on_fleets(**NEVER, LAZULI_SWITCHES="-race,-retreat,-prices,+shares")
+def test_a_node_that_joins_during_a_job_causes_no_repair(fleet):
+    """The invitation comes through one of the root's children, whose links are the slower."""
+    with setting_up():
+        fleet.join(1)
+        job = fleet.submit("--time-limit=600", PROGRAMS / "Rounds.hs")
+        fleet.wait_until_running(job)
+        fleet.join(*range(2, 8), options=["--link-round-trip=200"])
+        wait_for(lambda: fleet.count(job, "nodes_used") == 7, "the job to spread")
+        for machine in range(8, 17):
+            fleet.join(machine)
+            if comes_true(lambda: fleet.count(job, "repairs"), seconds=1):
+                break
+        stats = fleet.status(job)["stats"]
+        assert not any(stats.get(counter) for counter in ("peers_lost", "loans_taken_back", "later_runs"))
+    assert stats["repairs"] == 0
