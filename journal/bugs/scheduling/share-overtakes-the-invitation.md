@@ -7,4 +7,4 @@ Open. Case core-2, found by the tester of the core, a model.
 **Cause, as read.** `Stealing::set_roster` gives `Shares` a node as soon as the root lists it. `Scheduler::share_out` lends to it directly, which can overtake the pulse that comes down the tree.
 `Node::on_unknown_run` answers that grant with `gone`, and the lender takes the node for lost. With `-shares`, none of 50 jobs showed it.
 
-**Test.** `test_a_node_that_joins_during_a_job_causes_no_repair` is expected to fail. The root's children have slow links, so a share that is sent in time comes first, and up to nine nodes join in turn. It passes if no node joins below them.
+**Test.** `test_a_node_that_joins_during_a_job_causes_no_repair` is expected to fail. The root's children have slow links, so a share that is sent in time comes first, and up to nine nodes join in turn. The children themselves, which also join during the job, can be enough. It passes on seven nodes that were there before the job.

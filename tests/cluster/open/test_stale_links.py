@@ -49,22 +49,26 @@ def start_afresh(lab, *homes):
 @in_lab(nodes=3)
 def test_a_node_gets_rows_after_a_loss_of_power(lab):
     """Whichever replica starts the sweep, two of the nodes have not dialled it since."""
-    rows = range(1, 13)
-    (lab.folder / "rows").write_text("".join(f"{row}\n" for row in rows))
+    (lab.folder / "rows").write_text("".join(f"{row}\n" for row in range(6)))
 
-    def nodes_without_rows():
-        sweep = lab.operator.submit("--time-limit=120", "--each", lab.folder / "rows", JOB, "--", "spin", 2)
-        assert final_status(lab.operator, sweep)["state"] == "saved"
-        return {node.name for node in lab.nodes} - {lab.operator.status(f"{sweep}:{row}")["root"] for row in rows}
+    def every_node_gets_a_row(seconds):
+        sweep = lab.operator.submit("--time-limit=600", "--each", lab.folder / "rows", JOB, "--", "spin", 10**9)
+
+        def busy_nodes():
+            return sum(f"starting job {sweep[:32]}" in node.log() for node in lab.nodes)
+        wait_for(busy_nodes, "a row to start")
+        has_spread = comes_true(lambda: busy_nodes() == len(lab.nodes), seconds)
+        lab.operator.ok("cancel", sweep)
+        return has_spread
 
     def attempt():
         with setting_up():
             start_afresh(lab, 0, 1, 2)
-            wait_for(lambda: not nodes_without_rows(), "a sweep that uses every node", seconds=40)
+            assert every_node_gets_a_row(seconds=30)
             cut_power(lab)
             join(lab, 0, 1, 2)
-            idle = nodes_without_rows()
-        assert not idle
+            has_spread = every_node_gets_a_row(seconds=8)
+        assert has_spread
 
     repeat(attempt)
 
