@@ -300,8 +300,8 @@ Task<> Dispatcher::order_root(Job& job, JobQueue::Choice choice, Lease lease, Co
       spdlog::info("job {} moves from {} to {}", job.id.hex(), last_node, lease.node_name());
     begin(job, lease);
     ++assignments_;
-    if (const std::optional<Hash> other = was_waiting ? queue_.end_a_turn_for(job.id, now()) : std::nullopt)
-      rpc_.executor().spawn(end_turn(jobs_.at(*other)));
+    for (const Hash& other : was_waiting ? queue_.end_turns_for(job.id, now()) : std::vector<Hash>())
+      rpc_.executor().spawn(end_turn(jobs_.at(other)));
   } else {
     shun(node);
   }

@@ -36,6 +36,7 @@ void Dispatcher::tell_of_freed_nodes(Job& job) {
 
 // It is as if the job were held, and released at once.
 Task<> Dispatcher::end_turn(JobPointer job) {
+  while (job->tending && !job->ended) co_await rpc_.executor().sleep(kLeastRestartInterval);
   co_await await_last_snapshot(job->id);
   if (job->ended || !job->root || job->root->lease.is_over()) co_return;
   Lease lease = job->root->renewed_lease();

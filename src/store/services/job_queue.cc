@@ -20,7 +20,7 @@ constexpr double kMostAgeGrowths = 8;
 constexpr double kYoungPart = 0.25;
 // These four are for Note [Making way].
 constexpr double kMostSharesOfRows = 4;
-constexpr double kMostShares = 16;
+constexpr double kMostWidthPerThread = 16;
 constexpr double kTurnPerUsualRow = 2;
 constexpr double kRememberedPartOfRow = 0.9;
 // For which a guess may hold a job back.
@@ -301,28 +301,40 @@ double JobQueue::room_for(const User& user, int priority, Time now) const {
   return room;
 }
 
-std::optional<Hash> JobQueue::end_a_turn_for(const Hash& id, Time now) {
+// Two replicas may end the same turn, and an order may overtake a snapshot. So it goes by all that still run.
+std::vector<Hash> JobQueue::end_turns_for(const Hash& id, Time now) {
   const Job& job = jobs_.at(id);
   const User& user = users_.at(job.user);
   const double started = weight_of(user, job.priority);
-  const bool has_many_rows = job.is_row && started > kMostSharesOfRows * user.share;
-  const bool has_many_jobs = weight_of(user) > kMostShares * user.share;
-  if (!has_many_rows && !has_many_jobs) return std::nullopt;
+  bool has_many_rows = job.is_row && started > kMostSharesOfRows * user.share;
   const double shares = std::floor((started - weight_of(job)) / (kOverlap * user.share));
-  std::optional<std::tuple<int64_t, Time, Hash>> last;
+  // A guess must not send jobs back, as it would after this replica's start.
+  const auto seen_width = [&](const Job& one) {
+    return one.start.value().seen.sparks == kUnknown ? 1 : width_of(one);
+  };
+  double width = 0;
+  std::vector<std::tuple<int64_t, Time, Hash>> candidates;
   for (const Hash& others_id : user.started) {
     const Job& other = jobs_.at(others_id);
-    const Start& start = other.start.value();
-    if (others_id == id || start.has_turn_ended || other.priority > job.priority) continue;
-    const bool may_end = other.priority < job.priority
-                             ? has_many_jobs
-                             : (has_many_jobs || other.is_row) && !is_young(other, shares, now);
-    if (may_end)
-      last = std::max(last, std::optional(std::tuple(-int64_t{other.priority}, start.at, others_id)));
+    if (other.start.value().has_turn_ended) continue;
+    width += seen_width(other);
+    if (others_id != id &&
+        (other.priority < job.priority || (other.priority == job.priority && !is_young(other, shares, now))))
+      candidates.emplace_back(-int64_t{other.priority}, other.start->at, others_id);
   }
-  if (!last) return std::nullopt;
-  jobs_.at(std::get<Hash>(*last)).start.value().has_turn_ended = true;
-  return std::get<Hash>(*last);
+  std::vector<Hash> ended;
+  if (!has_many_rows && width <= kMostWidthPerThread * threads_) return ended;
+  std::ranges::sort(candidates, std::greater{});
+  for (const auto& [lowness, at, others_id] : candidates) {
+    Job& other = jobs_.at(others_id);
+    const bool is_fellow_row = other.is_row && other.priority == job.priority;
+    if (width <= kMostWidthPerThread * threads_ && !(has_many_rows && is_fellow_row)) continue;
+    has_many_rows = has_many_rows && !is_fellow_row;
+    width -= seen_width(other);
+    other.start.value().has_turn_ended = true;
+    ended.push_back(others_id);
+  }
+  return ended;
 }
 
 void JobQueue::admit(const User& user, const Tenancy& tenancy, Time now) {

@@ -39,11 +39,13 @@
 //
 // Note [Making way]
 // A row is old once it has had twice the time that its sweep's rows have lately taken. Then the next may
-// start. But workers cost something even while they wait. So once a user has a few shares of rows running, or
-// many shares of any jobs, each job that starts ends another's *turn*: that of the newest old row, or of a
-// job of the lowest priority. That one takes a snapshot, and waits behind the jobs that have had fewer turns.
-// Its next is twice as long. So no row is kept from a turn, and the rows that started first run on to their
-// ends.
+// start. But workers cost something even while they wait, so a job that starts may end others' *turns*:
+//
+//   - A row ends that of the newest old row, once a few shares of rows are running.
+//   - Any job ends those of the lowest priority, until its user's jobs would fill the cluster only 16 times.
+//
+// Such a job takes a snapshot, and waits behind those that have had fewer turns. A row's next is twice as
+// long. So no row is kept from a turn, and the rows that started first run on to their ends.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -116,9 +118,8 @@ class JobQueue {
       const std::function<bool(const net::Peer&)>& is_shunned) const;
   // See Note [Room].
   [[nodiscard]] std::set<net::Peer> full_nodes(const Hash& id) const;
-  // The job whose turn ends since this one has started, if any. It gives each only once. See Note [Making
-  // way].
-  std::optional<Hash> end_a_turn_for(const Hash& id, Time now);
+  // The jobs whose turns end since this one has started. It gives each only once. See Note [Making way].
+  std::vector<Hash> end_turns_for(const Hash& id, Time now);
 
  private:
   static constexpr double kUnknown = std::numeric_limits<double>::infinity();

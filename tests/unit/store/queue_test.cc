@@ -159,8 +159,9 @@ class KeepingRoom : public testing::Test {
     nodes[node].set_memory_bytes(kToyNodeBytes);
   }
 
-  Hash add(const std::string& user) {
+  Hash add(const std::string& user, int priority = 0) {
     JobRecord record;
+    record.mutable_limits()->set_priority(priority);
     record.set_user(user);
     record.set_submitted_unix_ms(++submissions);
     const Hash id = Hash::of(std::to_string(submissions));
@@ -256,6 +257,15 @@ TEST_F(KeepingRoom, JobsThatAreOnlyGuessedToBeLargeAreTriedOneByOne) {
   EXPECT_FALSE(queue.may_start(second));
   end(start(first, 1000));
   EXPECT_TRUE(is_let_in(second, 15s));
+}
+
+TEST_F(KeepingRoom, AnUrgentJobEndsAsManyTurnsAsItsUserHasTooMany) {
+  nodes[node].set_threads(1);
+  for (int count = 0; count < 20; ++count) start(add("ann"), 0);
+  const Hash urgent = start(add("ann", /*priority=*/1), 0);
+  queue.plan(now);
+  EXPECT_EQ(queue.end_turns_for(urgent, now).size(), 21 - 16);
+  EXPECT_THAT(queue.end_turns_for(urgent, now), testing::IsEmpty());
 }
 
 TEST_F(KeepingRoom, ANodeIsGivenNoMoreJobsThanItHasAddressesFor) {
