@@ -3,7 +3,8 @@
 //   weight t = product [n | (n, _) <- rows t]      :: (Table t, Row t ~ (n, name), Num n) => t -> n
 //
 // What uses an equality must be converted by it (see infer_equalities.cc), and these are known only once the
-// group has been checked. So it is checked again, as if those types had been declared.
+// group has been checked. So it is checked again, as if those types had been declared. But its
+// uses of its own variables are still at the very types of the definition that they are in.
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -34,7 +35,7 @@ void Inference::lift_outer_equalities(const std::vector<Wanted>& wanted) {
   }
 }
 
-// The group's variables have their schemes.
+// The group's variables have their schemes, which differ only in their types.
 void Inference::check_again(const std::vector<Binding*>& group) {
   absl::flat_hash_set<const syntax::Expr*> parts;
   for (const Binding* binding : group) {
@@ -52,8 +53,17 @@ void Inference::check_again(const std::vector<Binding*>& group) {
   }
   for (auto& [variable, outer] : open_)
     std::erase_if(outer.uses, [&](const syntax::Expr* use) { return parts.contains(use); });
-  for (const Binding* binding : group)
-    declared_binding(*binding, Scheme(environment_.scheme_of(*binding->variables[0])));
+  for (const Binding* binding : group) {
+    const Scheme scheme = environment_.scheme_of(*binding->variables[0]);
+    ++level_;
+    const Polytype opened = store_.open(scheme, rigid_variables(scheme), binding->position);
+    for (const Binding* partner : group) checked_again_[partner->variables[0]] = opened.variables;
+    EvidenceList parameters =
+        with_context(opened, binding->position, [&](Type* type) { check_binding(*binding, type); });
+    out_.binding_parameters[binding] = std::move(parameters);
+    --level_;
+  }
+  for (const Binding* binding : group) checked_again_.erase(binding->variables[0]);
 }
 
 }  // namespace lazuli::types

@@ -357,32 +357,29 @@ bool Inference::generalise_over_equalities(const std::vector<Binding*>& group,
   const auto is_equality = [&](const Wanted& one) { return solver_.is_equality(one.predicate); };
   if (std::ranges::none_of(wanted, is_equality)) return false;
   lift_outer_equalities(wanted);
-  const auto needs_of = [&](const Entity* variable) {
-    return connected_to(store_, {open_.at(variable).type}, wanted, level_, variable->position);
-  };
-  const auto has_equality = [&](const Binding* binding) {
-    return std::ranges::any_of(binding->variables, [&](const Entity* variable) {
-      return std::ranges::any_of(needs_of(variable), is_equality);
-    });
-  };
-  if (std::ranges::none_of(group, has_equality)) {
+  std::vector<Type*> types;
+  for (const Binding* binding : group) {
+    for (const Entity* variable : binding->variables) types.push_back(open_.at(variable).type);
+  }
+  const Position position = group[0]->position;
+  const std::vector<Wanted> connected = connected_to(store_, types, wanted, level_, position);
+  if (std::ranges::none_of(connected, is_equality)) {
     for (const Wanted& one : wanted) {
       if (is_equality(one)) solver_.lift(one.predicate.type, level_, one.position);
     }
     return false;
   }
-  for (const Binding* binding : group) {
-    if (!binding->is_simple() || is_matcher(*binding))
-      syntax::unsupported(binding->position,
+  Quantifier quantifier(store_, level_);
+  std::vector<Predicate> context = solver_.minimal_context(connected);
+  for (Type*& type : types) type = quantifier.quantify(type, position);
+  for (Predicate& predicate : context) predicate.type = quantifier.quantify(predicate.type, position);
+  for (size_t i = 0; i < group.size(); ++i) {
+    if (!group[i]->is_simple() || is_matcher(*group[i]))
+      syntax::unsupported(group[i]->position,
                           "a pattern whose inferred type needs an equality; add a signature");
-    const Entity* variable = binding->variables[0];
-    Quantifier quantifier(store_, level_);
-    Scheme scheme{.context = solver_.minimal_context(needs_of(variable)),
-                  .type = quantifier.quantify(open_.extract(variable).mapped().type, binding->position)};
-    for (Predicate& predicate : scheme.context)
-      predicate.type = quantifier.quantify(predicate.type, binding->position);
-    scheme.variables = quantifier.variables();
-    environment_.set_scheme(*variable, std::move(scheme));
+    open_.erase(group[i]->variables[0]);
+    environment_.set_scheme(*group[i]->variables[0],
+                            {.variables = quantifier.variables(), .context = context, .type = types[i]});
   }
   return true;
 }

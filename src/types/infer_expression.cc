@@ -103,6 +103,8 @@ Type* Inference::instantiate(const Scheme& scheme, const Expr& use) {
     std::ranges::generate(variables, [&] { return fresh(); });
     for (const Name name : use.entity->constructor->signature_variables)
       variables[std::ranges::find(scheme.variables, name) - scheme.variables.begin()] = choose(name);
+  } else if (const auto own = checked_again_.find(use.entity); own != checked_again_.end()) {
+    variables = own->second;
   } else {
     std::ranges::transform(scheme.variables, variables.begin(), choose);
   }

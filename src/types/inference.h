@@ -165,6 +165,8 @@ class Inference {
   bool is_in_lazy_pattern_ = false;
   TypeVariables type_variables_;
   absl::flat_hash_map<const Entity*, OpenVariable> open_;
+  // While a group is checked again: what its schemes' variables stand for. See infer_again.cc.
+  absl::flat_hash_map<const Entity*, std::vector<Type*>> checked_again_;
   // MonoLocalBinds generalises only a group that uses nothing from outside whose type may be open: a
   // pattern's variable, a type variable, or a binding that uses such a thing in its turn. These have their
   // levels.

@@ -12,3 +12,6 @@ Generalising without the second check was rejected: the body would use a value a
 **Tests.** The cases on inferred equalities in `tests/programs/verdicts/choices.txt`.
 
 **Cost.** Such a group is checked twice. A pattern binding under `NoMonomorphismRestriction`, or a pattern synonym, that needs an equality now needs a signature.
+
+**What the first fix broke** (tcompiler-1, found by the fix's tester, a model). The second check let the group's own calls instantiate its scheme afresh. A literal that a recursive call passed was then defaulted, and a `Word32` became an `Integer`.
+Those calls now use the variables of the definition that they are in, and the whole group has one context. The cases on recursion in `choices.txt` show it.
