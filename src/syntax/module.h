@@ -158,6 +158,7 @@ struct Module {
   Extensions extensions;
   Name name;
   Position position;
+  bool has_header = false;  // Without one, GHC exports only `main`.
   std::optional<std::vector<ListItem>> export_list;
   std::vector<Import> imports;
   std::vector<TypeDecl*> types;
@@ -172,7 +173,6 @@ struct Module {
   Declarations values;
   std::vector<TypeExpr*> type_chains;      // To be associated once fixities are known.
   std::vector<const TypeExpr*> annotated;  // All the types whose kinds are written.
-  bool synonyms_write_kinds = false;
 
   std::vector<Entity*> entities;  // Those that it defines.
   Scope scope;

@@ -15,6 +15,7 @@ Module* Parser::module(Extent extent) {
                                      .position = in_.position()});
   if (in_.accept("module")) {
     module->position = in_.position();
+    module->has_header = true;
     module->name = in_.whole_name(module_name());
     if (in_.peek().is("(")) module->export_list = item_list();
     in_.expect("where");
@@ -319,11 +320,9 @@ void Parser::type_declaration(Module& module) {
     if (in_.peek().is_word("forall")) forall();
     return module.kind_signatures.push_back({position, name, written_kind()});
   }
-  const size_t annotated = annotated_.size();
   TypeDecl* decl = module.types.emplace_back(type_head(Entity::Kind::Synonym, operator_type()));
   in_.expect("=");
   decl->expansion = type();
-  module.synonyms_write_kinds |= annotated_.size() > annotated;
 }
 
 RoleAnnotation Parser::role_annotation() {

@@ -413,7 +413,8 @@ Families::Equation Environment::convert(const syntax::Equation& equation, const 
   Families::Equation result{position, right.variables.size(), Converter::monotype(left, position),
                             right.type};
   if (family.declaration->is_closed)
-    result.kinds = KindGuard({&module, left, {}, right.type, equation.annotated}, modules_);
+    result.kinds = KindGuard(
+        {&module, left, {}, right.type, equation.annotated, {equation.left, equation.right}}, modules_);
   return result;
 }
 

@@ -131,7 +131,7 @@ class Families::Reduction {
         if (!comparison_.matches(rule.equation.left, applied, variables) ||
             std::ranges::any_of(rule.rivals, may_apply))
           continue;
-        const KindGuard::Fit fit = rule.equation.kinds.fit(variables);
+        const KindGuard::Fit fit = rule.equation.kinds.fit(applied, variables);
         if (fit == KindGuard::Fit::Sure || std::ranges::none_of(rule.heirs, may_apply))
           return store_.substitute(rule.equation.right, variables, position_);
         if (fit == KindGuard::Fit::Doubtful) {

@@ -59,12 +59,17 @@ bool hides_its_methods(const Entity& type_class) {
          (name == "Uniform" || name == "UniformRange" || name == "Unbox" || name == "InThread");
 }
 
-KindGuard::Fit fit_of_kinds(const Instances::Choice& choice, const syntax::ModuleSet& modules) {
+KindGuard::Fit fit_of_kinds(const Instances::Choice& choice, Predicate predicate,
+                            const syntax::ModuleSet& modules) {
   const Instance& instance = *choice.instance;
-  KindGuard::Clause clause{
-      .module = instance.module, .pattern = instance.head.type, .annotated = instance.annotated};
+  KindGuard::Clause clause{.module = instance.module, .pattern = instance.head.type};
   for (const Predicate& needed : instance.head.context) clause.context.push_back(needed.type);
-  return KindGuard(clause, modules).fit(choice.variables);
+  if (const syntax::InstanceDecl* const decl = instance.declaration) {
+    clause.annotated = decl->annotated;
+    clause.written = decl->head->context;
+    clause.written.push_back(decl->head->type);
+  }
+  return KindGuard(clause, modules).fit(predicate.type, choice.variables);
 }
 
 }  // namespace
@@ -163,7 +168,7 @@ Instances::Choice Instances::choose(Predicate predicate, Position position,
   best.is_hasty = may_match;
   best.has_rivals = matching.size() > 1;
   const KindGuard::Fit fit =
-      best.has_rivals ? fit_of_kinds(best, environment_.modules()) : KindGuard::Fit::Sure;
+      best.has_rivals ? fit_of_kinds(best, predicate, environment_.modules()) : KindGuard::Fit::Sure;
   if (fit == KindGuard::Fit::Undecided) return {.is_open = true};
   if (fit == KindGuard::Fit::Doubtful) {
     syntax::unsupported(
@@ -266,7 +271,7 @@ const Instance& Instances::add_declared(const syntax::InstanceDecl& decl, syntax
                          .module = &module,
                          .position = decl.head->type->position,
                          .methods = &decl.methods,
-                         .annotated = decl.annotated});
+                         .declaration = &decl});
   if (decl.derivation) {
     choose_source(added, *decl.derivation);
   } else if (decl.methods.bindings.empty() && has_generic_default(added)) {

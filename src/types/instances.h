@@ -9,7 +9,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
-#include <span>
 #include <string>
 #include <utility>
 
@@ -38,7 +37,7 @@ struct Instance {
   syntax::Module* module = nullptr;
   Position position;
   const syntax::Declarations* methods = nullptr;
-  std::span<const syntax::TypeExpr* const> annotated;  // Those parts of its head whose kinds are written.
+  const syntax::InstanceDecl* declaration = nullptr;  // Null if a `deriving` clause made it.
   Predicate borrowed;
 
   [[nodiscard]] Predicate predicate() const { return {type_class, head.type}; }

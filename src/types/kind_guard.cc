@@ -88,27 +88,53 @@ bool is_open(const Type& head, size_t place) {
   return is_left_open(sort_at(head, place));
 }
 
-// How a clause uses one of its variables.
+bool is_own(const Entity* head) { return head != nullptr && !head->module->file->is_library(); }
+
+// That which the library asks of `part`, if it is an argument of one of the library's types in `whole`.
+std::string kind_by_place(Type* whole, const Type* part) {
+  const Spine spine = spine_of(whole);
+  const Entity* const head = spine.head->constructor;
+  const bool is_library = head != nullptr && !is_own(head) && head->declaration != nullptr;
+  for (size_t i = 0; i < spine.arguments.size(); ++i) {
+    if (is_library && follow(spine.arguments[i]) == part && !is_open(*spine.head, i))
+      return text_of(sort_at(*spine.head, i));
+    if (std::string inner = kind_by_place(spine.arguments[i], part); !inner.empty()) return inner;
+  }
+  return "";
+}
+
+// A synonym is gone once it is expanded, and so is whatever it said of kinds.
+bool has_own_synonym(const TypeExpr& type, const Module& module) {
+  const Entity* const named = type.kind == TypeExpr::Kind::Con ? resolve_type(type, module) : nullptr;
+  return (is_own(named) && named->kind == Entity::Kind::Synonym) ||
+         std::ranges::any_of(type.items,
+                             [&](const TypeExpr* part) { return has_own_synonym(*part, module); });
+}
+
+// How a part of a clause uses one of its variables.
 struct Uses {
   Name name;
   Type* sort = nullptr;
-  bool is_at_open_place = false;
-  bool is_at_other_place = false;
-  bool is_given_to_own = false;  // To a declaration of the program's, or to a promoted constructor.
+  size_t count = 0;
+  bool is_at_other_place = false;  // Than an open one.
+  bool is_given_to_own = false;    // To a declaration of the program's, or to a promoted constructor.
+  bool is_inner = false;  // It is inside a type, and so the head of the clause says nothing of its kind.
 };
 
 class Places {
  public:
-  void walk(Type* type, bool is_at_open, bool is_given_to_own = false) {
+  void walk(Type* type, bool is_at_open, bool is_given_to_own = false, bool is_inner = false) {
     type = follow(type);
     const Spine spine = spine_of(type->kind == Type::Kind::Family ? type->argument : type);
-    if (spine.head->kind == Type::Kind::Family) walk(spine.head, is_at_open, is_given_to_own);
+    if (spine.head->kind == Type::Kind::Family) walk(spine.head, is_at_open, is_given_to_own, is_inner);
     if (spine.head->kind == Type::Kind::Bound) {
       Uses& uses = variables[spine.head->index];
       uses.name = spine.head->name;
       if (uses.sort == nullptr) uses.sort = spine.head->sort;
-      (is_at_open ? uses.is_at_open_place : uses.is_at_other_place) = true;
+      ++uses.count;
+      uses.is_at_other_place |= !is_at_open;
       uses.is_given_to_own |= is_given_to_own;
+      uses.is_inner |= is_inner;
     }
     const Entity* const head = spine.head->constructor;
     has_unsettled_constructor |= is_at_open && has_several_kinds(head) && !has_type_of_one_kind(type);
@@ -117,7 +143,7 @@ class Places {
       walk(spine.arguments[i],
            is_promoted(head) ? is_at_open && has_several_kinds(head) && !has_type_of_one_kind(type)
                              : is_open(*spine.head, i),
-           is_given_to_own || is_promoted(head) || (head != nullptr && !head->module->file->is_library()));
+           is_given_to_own || is_promoted(head) || is_own(head), is_inner || !is_promoted(head));
     }
   }
 
@@ -174,35 +200,42 @@ KindGuard::KindGuard(const Clause& clause, const syntax::ModuleSet& modules) : m
   Places left;
   for (size_t i = 0; i < pattern.arguments.size(); ++i)
     left.walk(pattern.arguments[i], is_open(*pattern.head, i));
-  Places whole = left;
-  for (Type* predicate : clause.context) whole.walk(predicate, false);
-  if (clause.result != nullptr) whole.walk(clause.result, is_open(*pattern.head, pattern.arguments.size()));
+  Places right;
+  for (Type* predicate : clause.context) right.walk(predicate, false);
+  if (clause.result != nullptr) right.walk(clause.result, is_open(*pattern.head, pattern.arguments.size()));
 
-  // A synonym is gone by now, and so is any kind that it wrote.
-  const bool may_hide_kinds =
-      any_own_module(modules, [](const Module& one) { return one.synonyms_write_kinds; });
+  const bool may_hide_kinds = std::ranges::any_of(
+      clause.written, [&](const TypeExpr* part) { return has_own_synonym(*part, *clause.module); });
   const bool has_poly_kinds = clause.module->extensions.has(Extension::PolyKinds);
   const bool writes_kinds = may_hide_kinds || !clause.annotated.empty();
   is_doubtful_ = (left.has_unsettled_constructor && (writes_kinds || !has_poly_kinds)) ||
                  (clause.result != nullptr && has_free_result_kind(*pattern.head->constructor->declaration));
   for (const auto& [index, in_pattern] : left.variables) {
-    const Uses& all = whole.variables.at(index);
+    const Uses& used = right.variables[index];
+    if (in_pattern.count > 1) repeated_.emplace_back(index, !in_pattern.is_at_other_place);
     if (in_pattern.is_at_other_place) continue;
     const auto is_it = [&](const TypeExpr* part) {
-      return part->kind == TypeExpr::Kind::Var && part->name.name == all.name;
+      return part->kind == TypeExpr::Kind::Var && part->name.name == in_pattern.name;
     };
     const auto own = std::ranges::find_if(clause.annotated, is_it);
     const bool is_named =
-        own != clause.annotated.end() && (all.name.text() != "_" || left.variables.size() == 1);
+        own != clause.annotated.end() && (in_pattern.name.text() != "_" || left.variables.size() == 1);
     // A lone kind variable says nothing, unless another part has it too.
     const bool says_any_kind = is_named && !may_hide_kinds && clause.annotated.size() == 1 &&
                                (*own)->written_kind->kind == TypeExpr::Kind::Var &&
                                (*own)->written_kind->name.name;
-    if (has_poly_kinds && (!writes_kinds || says_any_kind) && !all.is_at_other_place) continue;
-    const bool is_inferred = !writes_kinds && !(all.is_given_to_own && uses(modules, Extension::DataKinds));
-    needs_.emplace_back(index, is_named      ? text_of(*(*own)->written_kind)
-                               : is_inferred ? text_of(all.sort)
-                                             : "");
+    const bool may_be_settled = used.is_at_other_place || (in_pattern.is_inner && used.is_given_to_own);
+    if (has_poly_kinds && (!writes_kinds || says_any_kind) && !may_be_settled) continue;
+    const TypeExpr* written = is_named ? (*own)->written_kind : nullptr;
+    if (written == nullptr && clause.result != nullptr && clause.result->kind == Type::Kind::Bound &&
+        clause.result->index == index)
+      written = pattern.head->constructor->declaration->written_result_kind;
+    const std::string shape = text_of(in_pattern.sort != nullptr ? in_pattern.sort : used.sort);
+    const bool may_be_promoted = shape == kType && (in_pattern.is_given_to_own || used.is_given_to_own) &&
+                                 uses(modules, Extension::DataKinds);
+    needs_.emplace_back(index, written != nullptr                ? text_of(*written)
+                               : writes_kinds || may_be_promoted ? ""
+                                                                 : shape);
   }
 }
 
@@ -228,11 +261,18 @@ std::string KindGuard::kind_of(Type* type) const {
   return is_type ? shape : "";
 }
 
-KindGuard::Fit KindGuard::fit(std::span<Type* const> variables) const {
+KindGuard::Fit KindGuard::fit(Type* whole, std::span<Type* const> variables) const {
   Fit result = is_doubtful_ ? Fit::Doubtful : Fit::Sure;
+  // Two types that are the same here may differ in the kind of a part.
+  for (const auto& [index, is_loose] : repeated_) {
+    Places matched;
+    matched.walk(variables[index], is_loose);
+    if (matched.has_unsettled_constructor) result = Fit::Doubtful;
+  }
   for (const auto& [index, needed] : needs_) {
     Type* const type = follow(variables[index]);
-    const std::string found = kind_of(type);
+    std::string found = kind_of(type);
+    if (found.empty()) found = kind_by_place(whole, type);
     if (!needed.empty() && found == needed) continue;
     result =
         std::min(result, found.empty() && type->kind == Type::Kind::Unknown ? Fit::Undecided : Fit::Doubtful);

@@ -40,13 +40,14 @@ class KindGuard {
     std::vector<Type*> context;
     Type* result = nullptr;
     std::span<const syntax::TypeExpr* const> annotated;  // Those of its parts whose kinds are written.
+    std::vector<const syntax::TypeExpr*> written;
   };
 
   KindGuard() = default;  // Everything fits.
   KindGuard(const Clause& clause, const syntax::ModuleSet& modules);
 
-  // Given what the pattern's Bound variables have matched.
-  [[nodiscard]] Fit fit(std::span<Type* const> variables) const;
+  // Given what the whole pattern and its Bound variables have matched.
+  [[nodiscard]] Fit fit(Type* whole, std::span<Type* const> variables) const;
 
  private:
   [[nodiscard]] std::string kind_of(Type* type) const;
@@ -54,6 +55,7 @@ class KindGuard {
   const syntax::ModuleSet* modules_ = nullptr;
   bool is_doubtful_ = false;
   std::vector<std::pair<size_t, std::string>> needs_;  // A variable, and its kind as text.
+  std::vector<std::pair<size_t, bool>> repeated_;      // A variable, and whether it is loose.
 };
 
 }  // namespace lazuli::types

@@ -9,8 +9,17 @@ Case: types-1. Found by the tester of types and kernels, a model.
 **Fix.** One rule replaces both guards (`types/kind_guard.h`). Where another equation or instance would apply instead, each variable that only open places hold must be known to have the kind of what it matched. Otherwise the choice waits, or is refused.
 Refusing every overlap under `PolyKinds` was rejected, since it would take `Same a a` and `Has x (x ': xs)`. Real kind polymorphism would be a new feature.
 
-The rule knows only shapes and lone names, so it has gaps, none of which a test has shown: a kind that one polymorphic family's signature imposes through another's result, two promoted kinds of one name, and a monad transformer at a kind that no signature could write here. A probe found a fourth, `Compose` of a `Proxy`, which is closed.
+The rule knows only shapes and lone names, so it has gaps, none of which a test has shown: a kind that another family's signature imposes on a parameter of the family itself, two promoted kinds of one name, and a monad transformer at a kind that no signature could write here. A probe found a fourth, `Compose` of a `Proxy`, which is closed.
 
 **Tests.** The first fifteen cases of `tests/programs/verdicts/choices.txt`. One case in `families.txt` is refused as before, with the new message.
 
 **Cost.** Some valid programs whose choice happens not to depend on the kind are refused. Others are now accepted, such as `Q (f a)` at `Maybe Int`.
+
+**Second version** (tcompiler-3 and tcompiler-4, found by the fix's tester, a model). Six programs still chose wrongly, and four common ones were refused. `choices.txt` has all ten.
+
+- A variable that stands twice may match types that differ only in the kind of a `'[]` or a `'Nothing`. That is doubtful now.
+- A variable inside a type, which a context or a result hands to a declaration of the program's, may have its kind settled there.
+- A synonym of the program's own hides kinds in the clause that uses it, whatever it writes, and in no other clause.
+- A kind is also known from a place in one of the library's types, and from a family's written result.
+
+One more gap is accepted for `instance C (t m)` under `DataKinds`: a variable whose kind has arrows is taken to have no promoted kind in it.
