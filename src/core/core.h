@@ -78,6 +78,7 @@ struct Var {
   Inlining inlining = Inlining::Auto;
   bool is_global = false;
   bool is_library = false;     // A global of the library's own text, or made from one. A name says nothing.
+  bool is_exported = false;    // A global that its module exports.
   bool is_dictionary = false;  // A dictionary parameter, an instance, or a function that makes an instance.
   bool is_one_shot = false;    // A parameter of a lambda that is called at most once.
   bool is_action = false;      // A parameter of an IO action, which is probably run at most once.

@@ -112,6 +112,15 @@ class Floater {
                                                : reader->usage.is_loop_breaker;
       }
     });
+    // The second list of `++` is the end of its result, and is walked if that is.
+    for_each_node(expr, [&](const Expr* node) {
+      if (node->kind != Kind::Let || !is_walked_[node->bindings[0].var]) return;
+      const Expr* call = node->bindings[0].value;
+      while (is_let(call)) call = call->body;
+      if (call->args.size() == 2 && is_library_name(head_of(call), "Lazuli.List.++") &&
+          head_of(call->args[1]))
+        is_walked_[head_of(call->args[1])] = true;
+    });
   }
 
   // A list that is used once is not kept if it will fuse, or if making an item costs no more than reading

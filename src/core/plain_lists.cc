@@ -69,9 +69,11 @@ bool PlainLists::gives_one(const Expr* function, Arguments arguments) {
   if (function->kind != Kind::Var) return false;
   if (function->var->is_global && function->var->is_library)
     return library_gives_one(function->var->name, arguments);
-  // GHC inlines one of the program's own functions if it is used once. Of any other, that cannot be told.
+  // GHC inlines one of the program's own functions if it is used once, and not exported. Of any other, that
+  // cannot be told.
   const Var& own = *function->var;
-  if (reader_ == Reader::FusedByGhc && (own.usage.count != 1 || own.inlining == Inlining::Never))
+  if (reader_ == Reader::FusedByGhc &&
+      (own.usage.count != 1 || own.is_exported || own.inlining == Inlining::Never))
     return false;
   const Expr* value = definition(function->var, arguments.size(), /*is_list=*/true);
   return value != nullptr && gives_one(value, std::move(arguments));

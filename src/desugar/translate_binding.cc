@@ -68,6 +68,8 @@ const std::vector<Var*>& Translator::request_copy(Binding& binding, const Dictio
     variables.push_back(is_global ? new_global(qualified_name(*variable) + suffix, *variable->module)
                                   : program_.new_var(std::string(variable->name.text())));
     variables.back()->inlining = inlining_of(*variable);
+    variables.back()->is_exported =
+        is_global && variable->module->has_header && variable->module->exports.has_under_any_name(variable);
     if (!is_global && binding.is_function() && !current_global_->module->file->is_library())
       variables.back()->origin =
           program_.new_var(qualified_name(*current_global_) + " " + variables.back()->name);

@@ -199,13 +199,26 @@ main = do
 """) == 1
 
 
+def test_the_search_of_a_function_that_is_exported_is_made_once_for_a_loop(tmp_path):
+    """Made in each turn, it would take 10^12 steps."""
+    assert times_traced(tmp_path, Main="""module Main where
+import Debug.Trace
+divisors :: Int -> [Int]
+divisors n = filter (\\d -> n `mod` d == 0) [1 .. n]
+main = do
+  n <- (\\text -> 2000000 * length text) <$> getContents
+  sum [length (filter (> i) (divisors n)) | i <- [1 .. 100000]] `seq` traceIO "work"
+""") == 1
+
+
 # Made in each turn, each search below would take 10^12 steps in all.
 @pytest.mark.parametrize("source", ["filter (\\d -> n `rem` d == 0) [1 .. n]", "[d | d <- [1 .. n], n `rem` d == 0]"])
 def test_a_filtered_range_is_searched_once_for_a_reader_that_ghc_does_not_fuse(tmp_path, source):
     readers = ["length (zip [i ..] XS)", "length (drop i XS)", "maximumBy (comparing (`rem` i)) XS",
                "length . dropWhile (< i) $ XS", "length (XS ++ [i])", "length (XS \\\\ [i])", "walk i XS",
                "length (concatMap (\\x -> [x, i]) XS)", "length (XS >>= \\x -> [x, i])",
-               "sum (foldM (\\a x -> Just (a + x)) i XS)"]
+               "sum (foldM (\\a x -> Just (a + x)) i XS)", "length $ XS ++ [i]", "head (sort ([i] ++ XS))",
+               "length . concatMap (\\x -> [x, i]) $ XS", "length (concatMap (\\_ -> replicate 2 i) XS)"]
     sums = ", ".join(f"sum [{reader.replace('XS', f'({source})')} | i <- [1 .. 200000]]" for reader in readers)
     assert times_traced(tmp_path, Main=f"""
 import Control.Monad

@@ -74,3 +74,13 @@ main = do
   n <- (\\text -> 5000015 + length text) <$> getContents
   print (sum [length (concatMap (\\x -> [x, i]) (filter (\\d -> n `rem` d == 0) [1 .. n])) | i <- [1 .. 200000]])
 """))
+
+
+@known_bug("the count is not seen to be the same in each turn")
+def test_a_count_of_lists_that_a_named_function_makes_is_made_once(program):
+    assert_ends_soon(program("""
+pair i x = [x, i]
+main = do
+  n <- (\\text -> 5000015 + length text) <$> getContents
+  print (sum [length (concatMap (pair i) (filter (\\d -> n `rem` d == 0) [1 .. n])) | i <- [1 .. 200000]])
+"""))
