@@ -1,4 +1,5 @@
 // What each user is counted as keeping.
+#include "simulation/known_bug.h"
 #include "unit/store/data_world.h"
 #include "unit/store/toy_sweep.h"
 
@@ -158,6 +159,15 @@ TEST_F(Charges, AReplicaWhoseDiskStallsLetsNobodyPassAQuota) {
   const World::User other = world.connect_only_to(1);
   for (const Hash& job : {known, unknown})
     EXPECT_EQ(failure_kind(world.run(other, other.session->wait(job, {}))), "quota");
+}
+
+TEST_F(Charges, AShareHoldsOnTheSmallerDiskWhileAReplicaIsDown) {
+  for (const size_t replica : {1, 2}) world.store.disk(replica).plenty_bytes = kReserveBytes + kChunkBytes;
+  world.network.run_for(1s);
+  world.store.kill(2);
+  const Hash job = world.submit({.output_bytes = kReserveBytes + 16 * kChunkBytes}, ada);
+  world.network.run_for(15s);
+  KNOWN_BUG(EXPECT_NE(world.status(job).state(), SAVED), "SAVED");
 }
 
 TEST_F(Charges, ARepeatFindsItsJobThoughItsUploadDoesNotFit) {
