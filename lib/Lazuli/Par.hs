@@ -16,7 +16,8 @@ import Control.Monad (ap, liftM)
 import Control.Parallel (par, pseq)
 import qualified Data.IntMap as IntMap
 import Data.STRef
-import Lazuli.Prim (constructorIndex)
+import Lazuli.Prim (constructorIndex, writeByte)
+import Lazuli.Search.Board (varyingMark)
 import Lazuli.ST
 
 newtype Par a = Par (forall r. (a -> Trace r) -> Trace r)
@@ -36,15 +37,26 @@ instance Eq Owner where
   Owner a == Owner b = constructorIndex a == constructorIndex b
 
 data IVar a
-  = Variable !Owner !(STRef RealWorld (Contents a))
+  = Variable !Owner !(STRef RealWorld (Contents a)) Anchor
   | -- | Of a task that 'alone' has spawned, and is known by its place among those.
     Future !Owner [Int] (Outcome a)
+
+-- | It is never evaluated. While any node can reach it, its IVar's cell is kept: see Note [Cells].
+type Anchor = Int
+
+variable :: Owner -> STRef RealWorld (Contents a) -> IVar a
+{-# NOINLINE variable #-}
+variable owner ref@(STRef number cell) = let !mark = varyingMark number in Variable owner ref (anchorOf mark number cell)
+
+anchorOf :: Int -> Int -> Cell a -> Anchor
+{-# NOINLINE anchorOf #-}
+anchorOf !mark !number cell = mark + number + constructorIndex cell
 
 -- | The latest of the tasks that wait comes first.
 data Contents a = Full a | Empty [a -> Trace ()]
 
 instance Eq (IVar a) where
-  Variable _ a == Variable _ b = a == b
+  Variable _ a _ == Variable _ b _ = a == b
   Future _ a _ == Future _ b _ = a == b
   _ == _ = False
 
@@ -117,41 +129,45 @@ runPar root = runST (action (perform (schedule root)))
 
 schedule :: Par a -> ST RealWorld a
 schedule root = do
+  action (\token -> let !anchored = writeByte token 1 1 in done anchored ())
+  inUse <- newSTRef 0
   STRef _ cell <- newSTRef ()
   let !owner = Owner cell
   answer <- newSTRef (Empty [])
+  let !result = variable owner answer
   -- The root's result is not evaluated, so this is no put_.
-  rounds owner (Agenda [] [Task False (before root (\x -> Put (Variable owner answer) x (Done ())))] 0)
+  rounds owner inUse (Agenda [] [Task False (before root (\x -> Put result x (Done ())))] 0)
   contents <- readSTRef answer
   case contents of
     Full x -> pure x
     Empty _ -> unanswered
 
-rounds :: Owner -> Agenda -> ST RealWorld ()
-rounds owner agenda = case agenda of
+-- | The reference holds the anchor of the IVar that is being read or written.
+rounds :: Owner -> STRef RealWorld Anchor -> Agenda -> ST RealWorld ()
+rounds owner inUse agenda = case agenda of
   Agenda [] [] 0 -> pure ()
   Agenda [] [] _ -> unanswered
   Agenda [] tasks _ -> turns (reverse tasks) agenda {others = []}
   Agenda tasks _ _ -> turns (reverse tasks) agenda {urgent = []}
   where
-    turns [] !left = rounds owner left
+    turns [] !left = rounds owner inUse left
     turns (Task isParent trace : later) !left = case trace of
       Done () -> turns later left
-      New contents rest -> newSTRef contents >>= \ref -> goOn True (Task isParent (rest (Variable owner ref))) left
+      New contents rest -> newSTRef contents >>= \ref -> let !v = variable owner ref in goOn True (Task isParent (rest v)) left
       Fork child rest -> child `par` goOn True (Task True rest) left {others = Task False child : others left}
       Spawn child rest -> do
         ref@(STRef number _) <- newSTRef (Empty [])
-        let v = Variable owner ref
+        let !v = variable owner ref
             finish x = before (put_ v x) Done
             whole = case alone owner [number] child of
               Outcome True x -> finish x
               _ -> before child finish
         turns (Task isParent (Fork whole (rest v)) : later) left
       Get (Future other _ (Outcome True x)) rest | other == owner -> resume (rest x) left
-      Get (Variable other ref) rest | other == owner -> readSTRef ref >>= \contents -> case contents of
+      Get (Variable other ref anchor) rest | other == owner -> open ref anchor >>= \contents -> case contents of
         Full x -> resume (rest x) left
         Empty tasks -> writeSTRef ref (Empty (rest : tasks)) >> turns later left {waiting = waiting left + 1}
-      Put (Variable other ref) x rest | other == owner -> readSTRef ref >>= \contents -> case contents of
+      Put (Variable other ref anchor) x rest | other == owner -> open ref anchor >>= \contents -> case contents of
         Full _ -> secondPut
         Empty tasks -> writeSTRef ref (Full x) >> (resume rest $! foldr (wake x) left tasks)
       Put (Future other _ _) _ _ | other == owner -> secondPut
@@ -162,6 +178,8 @@ rounds owner agenda = case agenda of
           | null later && null first && (isUrgent || null second) = turns [task] next -- It is not worth a spark.
           | isUrgent = rest `par` turns later (Agenda (task : first) second count)
           | otherwise = rest `par` turns later (Agenda first (task : second) count)
+    open :: STRef RealWorld a -> Anchor -> ST RealWorld a
+    open ref anchor = writeSTRef inUse anchor >> readSTRef ref
     wake x rest (Agenda first second count) =
       let trace = rest x in trace `par` Agenda first (Task False trace : second) (count - 1)
 

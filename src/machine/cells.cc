@@ -9,6 +9,7 @@ namespace lazuli::machine {
 namespace {
 
 bool has_ended(Value region) { return __atomic_load_n(region.data(), __ATOMIC_RELAXED) != 0; }
+bool is_anchored(Value region) { return region.data()[1] != 0; }
 
 }  // namespace
 
@@ -41,11 +42,13 @@ bool Cells::let_go(size_t percent) {
   for (Entry& entry : entries_) kept.push_back(&entry);
   std::ranges::sort(kept, {}, &Entry::last_use);
   kept.resize((kept.size() * percent + 99) / 100);
-  for (Entry* entry : kept) {
-    entry->last_use = 0;
-    last_let_go_ = std::max(last_let_go_, entry->key);
-  }
+  for (Entry* entry : kept) let_go_of(*entry);
   return !kept.empty();
+}
+
+void Cells::let_go_of(Entry& entry) {
+  entry.last_use = 0;
+  last_let_go_ = std::max(last_let_go_, entry.key);
 }
 
 void Cells::trace(heap::Collector& collector) {
@@ -68,6 +71,7 @@ bool Cells::trace_dependents(heap::Collector& collector) {
   std::erase_if(undecided_, [&](Entry* entry) {
     const bool has_region = collector.survives(entry->region);
     entry->is_kept = has_region && !has_ended(entry->region);
+    if (entry->is_kept && is_anchored(entry->region)) let_go_of(*entry);
     if (entry->is_kept && entry->last_use != 0) reached.push_back(entry);
     return has_region;
   });

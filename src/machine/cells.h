@@ -16,9 +16,13 @@
 // something only to the run and the node that gave it out. So it has a form that no other value has, and
 // nothing that outlives a run may hold one.
 //
-// Most keys never come back, and nothing can prove that. So a run that would otherwise end for memory lets go
-// of the Cells that only their keys keep, the longest unused first. If such a key does come back, that is the
-// want of memory after all, and the job starts again without its sparks.
+// A region whose second byte is set has *anchored* Cells, which their keys do not keep. Whatever holds such a
+// key also holds an anchor: a thunk that holds the Cell, is never evaluated, and so reaches other nodes only
+// as an address (see Note [Varying thunks]). So the Cell is freed once no node can reach it.
+//
+// Most other keys never come back, and nothing can prove that. So a run that would otherwise end for memory
+// lets go of the Cells that only their keys keep, the longest unused first. If such a key does come back,
+// that is the want of memory after all, and the job starts again without its sparks.
 #pragma once
 
 #include <cstdint>
@@ -71,6 +75,8 @@ class Cells {
   void sweep(heap::Collector& collector);
 
  private:
+  void let_go_of(Entry& entry);
+
   std::mutex mutex_;
   std::vector<Entry> entries_;     // By key.
   std::vector<Entry*> undecided_;  // During one.

@@ -39,6 +39,6 @@ main = do
     "listed spawns" -> print . runPar . flip parMapM [1, 2] $ \k -> mapM_ handOn [k .. size]
     "forks" -> print . runPar . flip (`foldM` 0) [1 .. size] $ \x _ -> do
       vs <- replicateM 4 new
-      zipWithM_ (\k v -> fork (put v (U.map (stir 20) (block (x + k))))) [1 ..] vs
+      zipWithM_ (\k v -> fork (put v (block (x + k)))) [1 ..] vs
       sums <- forM vs (fmap U.sum . get)
       pure $! sum sums

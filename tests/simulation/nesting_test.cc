@@ -46,5 +46,16 @@ TEST(Nesting, TheBytesOfAChainOfRequestsFollowItsLength) {
   EXPECT_LT(bytes(1200), 6 * bytes(300));
 }
 
+// The blocks come to 128 MB.
+TEST(Par, AnIVarThatOtherNodesHaveSeenIsFreed) {
+  const ScopedSwitch no_retreat(policy::kRetreat, false);
+  const Program program = nested("forks", 200);
+  Trial trial(program, 2, 200us);
+  trial.finish();
+  EXPECT_EQ(trial.answer(), program.evaluate());
+  EXPECT_GT(trial.stats().sparks_stolen(), 100);
+  EXPECT_LT(trial.stats().peak_live_bytes(), 24 << 20);
+}
+
 }  // namespace
 }  // namespace lazuli::simulation

@@ -4,12 +4,13 @@
 // A spark of `minimise` reports how far it got, which depends on timing. It has one reader, and every report
 // is true. But an address names one value for ever, so no address may lead to two of its evaluations:
 //
-//   - it is never copied, and each loan of it goes by a new address, as does each offer after a restore;
+//   - it is never copied, evaluated ahead or lent along with another;
+//   - each loan of it goes by a new address, as does each offer after a restore;
 //   - its placeholder gives up its address before any repair, and when a reply leaves the value still to
 //   come.
 //
 // Such a thunk has a mark among its variables: see Lazuli.Search.Board. Any other that has that very number
-// is treated alike, which only costs time.
+// is treated alike, which only costs time. So is the anchor of an IVar, which must stay where it is.
 #pragma once
 
 #include <algorithm>

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "graph/names/varying.h"
 #include "policy/reading.h"
 
 namespace lazuli::graph {
@@ -133,7 +134,7 @@ bool Ahead::is_stream(Value value) const {
 }
 
 bool Ahead::begin_attempt(Value thunk) {
-  if (!policy::kEvaluatingAhead) return false;
+  if (!policy::kEvaluatingAhead || is_varying(thunk, thunk.header())) return false;
   if ((!is_at_root_ || extras_taken_ > 0) && !may_guess()) return false;
   if (!is_at_root_ && nesting_ > policy::kMaxNesting) time_left_ = 0ns;
   CodeTable::Code& code = tables_.code.of(thunk.header());
