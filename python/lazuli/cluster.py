@@ -60,6 +60,16 @@ def options_of(options: "dict[str, Any]") -> "list[str]":
     return words
 
 
+def input_of(stdin: Union[bytes, str, None]) -> bytes:
+    """It also takes any other buffer, whole."""
+    try:
+        if isinstance(stdin, str):
+            return stdin.encode()
+        return stdin if isinstance(stdin, bytes) else memoryview(b"" if stdin is None else stdin).tobytes()
+    except (UnicodeError, TypeError) as error:
+        raise BadWord(f"stdin must be bytes or text: {error}") from None
+
+
 def line_of(number: int, row: "list[str]") -> bytes:
     if not row or any(letter in word for word in row for letter in "\r\n\0"):
         raise BadWord(f"row {number} needs at least one word, and cannot have line ends or zero bytes")
@@ -118,9 +128,7 @@ class Cluster:
                 files: "tuple[int, ...]" = ()) -> str:
         try:
             return self._command.run("submit", *options_of(options), path_of(file), "--", *args, files=files,
-                                     stdin=stdin.encode() if isinstance(stdin, str) else stdin).decode().strip()
-        except UnicodeEncodeError as error:
-            raise BadWord(f"stdin cannot be encoded: {error}") from None
+                                     stdin=input_of(stdin)).decode().strip()
         except Killed as error:
             key = options.get("key", options.get("id"))
             if key is None or key == "":

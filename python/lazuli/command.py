@@ -11,7 +11,7 @@ import subprocess
 import tempfile
 import threading
 from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from typing import IO, Any, NamedTuple, Optional, Union
 
 from .errors import BadWord, Error, OutcomeUnknown, Unavailable
@@ -97,8 +97,8 @@ class Command(NamedTuple):
             with starting:
                 # In a session of its own, so that a Ctrl-C which the caller survives does not end it.
                 process = stack.enter_context(subprocess.Popen(
-                    [self.program, f"--report-to={report_to}", *line], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                    bufsize=0, pass_fds=files, start_new_session=True, **streams))
+                    [self.program, f"--report-to={report_to}", *line], stdout=subprocess.PIPE, bufsize=0,
+                    pass_fds=files, start_new_session=True, **streams))
                 running.add(process)
             try:
                 yield process
@@ -107,9 +107,11 @@ class Command(NamedTuple):
                 running.discard(process)
 
     def run(self, verb: str, *words: Word, stdin: bytes = b"", files: "tuple[int, ...]" = ()) -> bytes:
+        """The input is whole before the command starts. In a pipe, Python's death would pass for its end."""
         try:
-            with self.start(verb, words, 2, files, stderr=subprocess.PIPE) as process:
-                output, messages = process.communicate(stdin)
+            with file_with([stdin]) if stdin else nullcontext(subprocess.DEVNULL) as source:
+                with self.start(verb, words, 2, files, stdin=source, stderr=subprocess.PIPE) as process:
+                    output, messages = process.communicate()
         except OSError as error:
             raise self.error_of(error) from error
         before, start, rest = messages.rpartition(REPORT_START)

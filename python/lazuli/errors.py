@@ -9,7 +9,7 @@ class Error(Exception):
 
 
 class BadWord(Error, ValueError):
-    """A word or a row that no job can be given."""
+    """A word, a row or an input that no job can be given."""
 
 
 class Unavailable(Error):

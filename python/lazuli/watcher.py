@@ -144,7 +144,7 @@ class Watcher(threading.Thread):
 
     def _follow(self) -> None:
         """Returns once no future is left. See src/cli/follow_command.cc for what the two say."""
-        with self._command.start("follow", (), 1, stderr=subprocess.DEVNULL) as process:
+        with self._command.start("follow", (), 1, stdin=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
             assert process.stdin and process.stdout
             with open(process.stdout.fileno(), "rb", closefd=False) as replies:
                 self._take_added()

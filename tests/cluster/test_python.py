@@ -1,5 +1,6 @@
 """The Python client, as pip installs it."""
 
+import array
 import concurrent.futures
 import importlib
 import os
@@ -14,7 +15,7 @@ from textwrap import dedent
 
 import pytest
 from client_faults import Machine
-from harness import EXAMPLES, LAZULI, REPOSITORY, children_of
+from harness import EXAMPLES, LAZULI, REPOSITORY, children_of, wait_for
 from test_sweeps import ROWS, echo
 
 
@@ -236,3 +237,25 @@ def test_waiting_outlasts_a_name_server_and_a_restore_but_not_a_revocation(clien
     cluster.ok("user", "revoke", "ada")
     assert not client.wait([endless], timeout=90).not_done
     assert endless.cancelled() or type(endless.exception()) is client.Error
+
+
+def test_an_input_is_whole_though_python_dies_or_its_items_are_wide(client, cluster, program, tmp_path):
+    source = program("import qualified Data.ByteString as B\nmain = B.getContents >>= print . B.length\n")
+    wrapper = program(f'#!/bin/sh\nkill -KILL $PPID\nexec {LAZULI} "$@" > {tmp_path}/job 2>&1\n', "wrapper")
+    wrapper.chmod(0o700)
+    with pytest.raises(AssertionError):
+        in_python(client, cluster, "lazuli.Cluster(None, sys.argv[1]).submit(sys.argv[2], stdin=bytes(800000))",
+                  wrapper, source)
+    job = wait_for(lambda: (tmp_path / "job").exists() and (tmp_path / "job").read_text().split(), "the job")[0]
+    lab = client.Cluster(cluster.folder)
+    assert lab.job(job).result(timeout=90) == b"800000\n"
+    assert lab.submit(source, stdin=array.array("d", range(100000))).result(timeout=90) == b"800000\n"
+
+
+def test_no_future_fails_because_python_exits(client, cluster, program):
+    script = """
+        import atexit, time
+        [row] = rows = lab.map(sys.argv[1], ["endless"], ["c"], time_limit=100)
+        rows.hold()
+        atexit.register(lambda: (lazuli.command.end_commands(), time.sleep(2), print(row.done()), rows.cancel()))"""
+    assert in_python(client, cluster, script, program(ROWS)) == "False\n"
