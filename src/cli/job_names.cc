@@ -10,6 +10,7 @@
 #include "cli/exit.h"
 #include "cli/format.h"
 #include "store/encoding.h"
+#include "store/limits.h"
 #include "store/repeats.h"
 #include "store/row_ids.h"
 
@@ -49,7 +50,8 @@ store::JobList list_with_key(store::Client& client, const std::string& key) {
   store::set_key(named, key);
   store::JobList list = key.empty() ? store::JobList() : list_all(client, {.key = named.key()});
   std::erase_if(list.jobs, [&](const store::JobStatus& job) {
-    return named.is_origin_given() && store::job_id(job.user(), named).view() != job.id();
+    const Hash id = store::job_id(job.user(), named);
+    return named.is_origin_given() && id.view() != job.id() && store::sweep_id(id).view() != job.id();
   });
   return list;
 }
@@ -122,8 +124,20 @@ Hash find_source(store::Client& client, const std::string& name) {
     if (error.what() == store::deleted_job_message(found)) return found;
     if (error.what() != store::no_such_job_message(printable(name))) throw;
     const std::set<std::string> deleted = list_with_key(client, name).ids_of_deleted;
-    if (deleted.size() != 1) throw;
-    return Hash::from_bytes(*deleted.begin());
+    if (deleted.size() == 1) return Hash::from_bytes(*deleted.begin());
+    const size_t colon = name.rfind(':');
+    uint32_t number = 0;
+    if (!deleted.empty() || colon == std::string::npos ||
+        !absl::SimpleAtoi(name.substr(colon + 1), &number) || number == 0 || number > store::kMaxRows ||
+        !std::ranges::all_of(name.substr(colon + 1), absl::ascii_isdigit))
+      throw;
+    try {
+      found = find_source(client, name.substr(0, colon));
+    } catch (const Error& other) {
+      if (exit_code_of(other) != kFailed) throw;
+    }
+    if (!store::is_sweep(found)) throw;
+    return store::row_id(found, number);
   }
   return found;
 }

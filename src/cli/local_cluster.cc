@@ -57,6 +57,21 @@ bool wait_until_gone(const ProcessId& process, Time deadline) {
   return true;
 }
 
+std::optional<fs::path> other_folder_of(const ProcessId& process, const fs::path& folder) {
+  for (const std::string& word : process.arguments()) {
+    if (!word.starts_with(kClusterOption)) continue;
+    fs::path started = word.substr(std::strlen(kClusterOption));
+    std::error_code missing;
+    if (!equivalent(started, folder, missing)) return started;
+  }
+  return std::nullopt;
+}
+
+[[noreturn]] void refuse_as_copy(const fs::path& folder, const fs::path& other) {
+  throw Error("{} is a copy of {}, which is running, and has its key and addresses: stop that one first",
+              folder.string(), other.string());
+}
+
 void set_option(std::vector<std::string>& arguments, const std::string& option) {
   const std::string name = option.substr(0, option.find('=') + 1);
   std::erase_if(arguments, [&](const std::string& argument) { return argument.starts_with(name); });
@@ -262,13 +277,7 @@ ProcessId LocalCluster::process(const Member& member) const {
 
 // The folder that the member's recorded process was started in, if it runs and that is not this one.
 std::optional<fs::path> LocalCluster::other_folder(const Member& member) const {
-  for (const std::string& word : ProcessId::load(run_file(member, ".pid")).arguments()) {
-    if (!word.starts_with(kClusterOption)) continue;
-    fs::path started = word.substr(std::strlen(kClusterOption));
-    std::error_code missing;
-    if (!equivalent(started, folder_, missing)) return started;
-  }
-  return std::nullopt;
+  return other_folder_of(ProcessId::load(run_file(member, ".pid")), folder_);
 }
 
 // Otherwise this is that folder, which has been moved.
@@ -279,9 +288,7 @@ bool LocalCluster::is_copy_of(const fs::path& other, const Member& member) const
 
 void LocalCluster::refuse_if_copy(const Member& member) const {
   const std::optional<fs::path> other = other_folder(member);
-  if (!other || !is_copy_of(*other, member)) return;
-  throw Error("{} is a copy of {}, which is running, and has its key and addresses: stop that one first",
-              folder_.string(), other->string());
+  if (other && is_copy_of(*other, member)) refuse_as_copy(folder_, *other);
 }
 
 void LocalCluster::refuse_if_running_elsewhere() const {
@@ -297,8 +304,22 @@ void LocalCluster::refuse_if_running_elsewhere() const {
 void LocalCluster::refuse_copy(const fs::path& folder) {
   std::error_code unreadable;
   if (!exists(folder / kRecordName, unreadable)) return;
-  const LocalCluster cluster(folder);
-  for (size_t index = 0; index < store::kReplicas; ++index) cluster.refuse_if_copy({replica_name(index)});
+  LocalCluster cluster(folder);
+  bool is_running = false;
+  for (size_t index = 0; index < store::kReplicas; ++index) {
+    cluster.refuse_if_copy({replica_name(index)});
+    is_running = is_running ||
+                 ProcessId::load(cluster.run_file({replica_name(index)}, ".pid")).state() == State::kAlive;
+  }
+  if (is_running) return;
+  // It was copied while it was down, if the replica at one of its addresses was started in another folder.
+  cluster.load();
+  for (const Member& member : std::span(cluster.members_).first(store::kReplicas)) {
+    const ProcessId process =
+        ProcessId::find({member.role, "--name=" + member.name, "--listen=" + member.address.str()});
+    if (const std::optional<fs::path> other = other_folder_of(process, folder))
+      refuse_as_copy(folder, *other);
+  }
 }
 
 fs::path LocalCluster::run_file(const Member& member, const char* extension) const {

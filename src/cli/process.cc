@@ -1,5 +1,6 @@
 #include "cli/process.h"
 
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -149,6 +150,20 @@ void continue_in_new_session() {
 ProcessId ProcessId::of(pid_t pid) {
   const std::optional<ProcStat> stat = ProcStat::read(pid);
   return {pid, stat ? stat->birth() : ""};
+}
+
+ProcessId ProcessId::find(const std::vector<std::string>& words) {
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator("/proc", ignored)) {
+    pid_t pid = 0;
+    if (!absl::SimpleAtoi(entry.path().filename().string(), &pid)) continue;
+    const ProcessId process = of(pid);
+    const std::vector<std::string> given = process.arguments();
+    if (std::ranges::all_of(words,
+                            [&](const std::string& word) { return std::ranges::count(given, word) > 0; }))
+      return process;
+  }
+  return {};
 }
 
 ProcessId ProcessId::load(const fs::path& file) {

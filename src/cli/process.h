@@ -37,6 +37,8 @@ struct ProcessId {
   enum class State : uint8_t { kAlive, kDying, kGone };
 
   static ProcessId of(pid_t pid);
+  // A live one with all those words on its command line, or else one that is gone.
+  static ProcessId find(const std::vector<std::string>& words);
   // A missing or damaged file gives a process that is gone.
   static ProcessId load(const std::filesystem::path& file);
   void save(const std::filesystem::path& file) const;

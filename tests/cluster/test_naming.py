@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import subprocess
 
@@ -45,6 +46,36 @@ def test_a_copy_of_a_running_cluster_is_not_that_cluster(small_cluster, program,
     assert "is a copy of" in copy.fails(69, "prune", "--older-than=0")
     copy.down()
     assert small_cluster.ok("result", "precious") == "precious"
+
+
+def test_nor_is_a_copy_that_was_made_while_it_was_down(small_cluster, program, tmp_path):
+    small_cluster.ok("run", "--time-limit=60", "--id=precious", program(ECHO), "--", "precious")
+    small_cluster.down()
+    copy = Cluster(tmp_path / "copy")
+    shutil.copytree(small_cluster.folder, copy.folder, ignore=shutil.ignore_patterns("data"))
+    small_cluster.up()
+    assert "is a copy of" in copy.fails(69, "prune", "--older-than=0")
+    assert small_cluster.ok("result", "precious") == "precious"
+
+
+def test_the_longer_key_of_a_sweep_names_it(small_cluster, program):
+    small_cluster.ok("put", "d", program("data", "d"))
+    words = ["submit", "--time-limit=60", "--id=k", "--data=d", "--each", program("a\nb\n", "rows"), program(ECHO)]
+    small_cluster.ok(*words)
+    [key] = re.findall(r"--id (k@\w+)", small_cluster.call(*words).stderr.decode())
+    assert small_cluster.ok("result", "--wait", f"{key}:2") == "b"
+
+
+def test_a_stage_is_repeated_after_the_sweep_of_its_row_is_deleted(small_cluster, program):
+    sweep = small_cluster.submit("--time-limit=60", "--id=rows", "--each", program("a\nb\n", "rows"), program(ECHO))
+    small_cluster.ok("result", "--wait", sweep)
+
+    def stage(source):
+        return small_cluster.submit("--time-limit=60", "--id=next", f"--data=d=job:{source}:2", program(CAT), "--", "d")
+    job = stage(sweep)
+    assert small_cluster.ok("result", "--wait", job) == "b"
+    small_cluster.ok("delete", sweep)
+    assert [stage(sweep), stage("rows")] == [job, job]
 
 
 def test_a_cluster_that_was_moved_while_running_can_be_stopped(program, tmp_path):

@@ -9,9 +9,8 @@ Case: operator-13. Found by the operator's tester, a model.
 **Fix.** A recorded process is a member only if it was started in this folder, or if that folder no longer records it, which means that it was moved.
 `cluster up` refuses a copy and a moved folder with the reason, clients refuse a copy, and `cluster down` stops a moved cluster but not a copy's original.
 
-**Left.** A copy that was made while the cluster was down has the same key and addresses and no live pids. To a client it is a connection file for
-whichever of the two is running.
+A copy that was made while the cluster was down has no live pids (K14). A client whose folder has none looks for a replica that listens at one of its addresses, and refuses if that was started in another folder.
 
 **Test.** `tests/cluster/test_naming.py`.
 
-**Cost.** A client of a local cluster reads three more small files.
+**Cost.** A client of a local cluster reads three more small files, and the list of processes if its replicas are down.
