@@ -339,7 +339,12 @@ void Client::accept_loss() {
 void Client::back_up(const std::filesystem::path& file) {
   BackupDraft draft(file);
   const auto transact = [&](const Disk::Change& change) { draft.table().transact(change); };
-  draft.finish(impl_->cluster(), impl_->run(impl_->session().back_up(draft.table(), transact)));
+  // The file at hand may lack the cluster's id. A replica of release 0.9.0 or before does not tell it.
+  Request request;
+  request.mutable_back_up()->mutable_after();
+  const Reply page = impl_->ask(request);
+  const Hash cluster = page.data().empty() ? impl_->cluster() : Hash::from_bytes(page.data(0));
+  draft.finish(cluster, impl_->run(impl_->session().back_up(draft.table(), transact)));
 }
 
 void Client::interrupt() { impl_->interrupt(); }

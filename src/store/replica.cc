@@ -17,6 +17,7 @@ bool is_for_replicas(Request::BodyCase body) { return body >= Request::kWrite; }
 Replica::Replica(net::Transport& transport, const ReplicaSettings& settings, Disk& disk, Compiler& compiler)
     : disk_(disk),
       compiler_(compiler),
+      cluster_(settings.cluster),
       on_set_aside_(settings.on_set_aside),
       random_(transport.self().incarnation.low),
       clock_{executor_, settings.unix_offset},
@@ -364,6 +365,7 @@ Task<Reply> Replica::answer_backup(const BackUp& request) {
     cursor.set_has_gaps(true);
     reply = ledger_.log_after(cursor);
     reply.mutable_standing()->set_merged(merger_.has_forgotten_nothing());
+    reply.add_data(bytes_of(cluster_));
   }
   *reply.mutable_epoch() = ledger_.epoch();
   co_return reply;

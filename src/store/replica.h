@@ -61,6 +61,7 @@ class Replica : public net::Process {
 
   Disk& disk_;
   Compiler& compiler_;
+  const Hash cluster_;
   const std::function<void()> on_set_aside_;
   std::mt19937_64 random_;
   Executor executor_;

@@ -86,3 +86,12 @@ def test_a_result_that_is_deleted_meanwhile_leaves_no_files(cluster, machine, sh
         cluster.ok("delete", job)
     assert (fetch.communicate(timeout=60)[0], fetch.returncode) == (b"", 1)
     assert list(share.iterdir()) == []
+
+
+def test_a_backup_names_its_cluster_though_the_clients_file_does_not(make_cluster, tmp_path):
+    cluster = make_cluster(1)
+    lines = (cluster.folder / "cluster.toml").read_text().splitlines(keepends=True)
+    (tmp_path / "other.toml").write_text("".join(line for line in lines if not line.startswith("id "))
+                                         + f"id = '{'1' * 64}'\n")
+    cluster.ok("backup", tmp_path / "store.db", "--cluster", tmp_path / "other.toml")
+    cluster.ok("restore", tmp_path / "store.db", "--data", tmp_path / "restored")
