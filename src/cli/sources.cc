@@ -1,6 +1,9 @@
 #include "cli/sources.h"
 
+#include <algorithm>
+
 #include "base/file.h"
+#include "base/hash.h"
 #include "cli/exit.h"
 #include "store/limits.h"
 #include "syntax/read_package.h"
@@ -29,6 +32,16 @@ store::Program to_program(std::vector<syntax::ModuleFile> modules) {
   store::Program program;
   for (syntax::ModuleFile& module : modules) *program.add_sources() = to_source(std::move(module));
   return program;
+}
+
+// What stands for the name of the plain folder that is pushed, or in which the file lies: see Note [Seals].
+std::string folder_of(const std::filesystem::path& path, const PushedFiles& files) {
+  std::filesystem::path folder = absolute(path);
+  if (!files.is_folder) {
+    for (auto parts = std::ranges::count(files.modules.sources(0).module(), '.'); parts >= 0; --parts)
+      folder = folder.parent_path();
+  }
+  return Hash::of(canonical(folder).native()).hex();
 }
 
 }  // namespace
@@ -77,6 +90,7 @@ PushedFiles gather_push(const std::filesystem::path& path, const std::vector<std
     files.unread[is_hidden ? library.package + ":" + name : name] = std::move(error);
   }
   files.cabal.set_name(package.library.package);
+  if (package.library.package.empty()) files.cabal.set_folder(folder_of(path, files));
   files.cabal.set_version(package.library.version);
   for (const syntax::CabalBound& bound : package.library.bounds) {
     packages::VersionBound& added = *files.cabal.add_bounds();

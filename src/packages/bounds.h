@@ -12,7 +12,7 @@
 // - A package that the library follows: the library's version. A pushed package of that name must have the
 //   same.
 // - A package that was never pushed by name: nothing. But a push with such a bound cannot import a module
-//   that had no Cabal file, which could be of that package.
+//   that had no Cabal file, which could be of that package, nor can a dependency that needs that package.
 #pragma once
 
 #include <optional>

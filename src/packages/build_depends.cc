@@ -32,19 +32,15 @@ void check_library_import(Finder& finder, const Manifest& push, const std::strin
   }
 }
 
-// A module with no Cabal file may stand for any package that is needed, and that was never pushed by name.
-void refuse_unknown_version(Finder& finder, const Manifest& push, const Module& module) {
-  for (const VersionBound& bound : push.cabal().bounds()) {
-    if (is_home_package(bound.package()) || !finder.catalogue().namesakes(bound.package()).empty()) continue;
-    throw Refusal(
-        "{0}, but {1}, which could be of {2}, was pushed with no record of its version: push {2} with its "
-        "Cabal "
-        "file, or remove the bound",
-        describe(bound), describe(module), bound.package());
-  }
-}
-
 }  // namespace
+
+void refuse_unknown_version(Finder& finder, const VersionBound& bound, const Module& module) {
+  if (is_home_package(bound.package()) || !finder.catalogue().namesakes(bound.package()).empty()) return;
+  throw Refusal(
+      "{0}, but {1}, which could be of {2}, was pushed with no record of its version: push {2} with its "
+      "Cabal file, or remove the bound",
+      describe(bound), describe(module), bound.package());
+}
 
 Finder::Found find_in_build_depends(Finder& finder, const Manifest& push, const std::string& importer,
                                     const std::string& name) {
@@ -77,7 +73,8 @@ Finder::Found find_in_build_depends(Finder& finder, const Manifest& push, const 
   const std::string start =
       fmt::format("{} imports {}, which is of", importer, describe(*find(*found, name)));
   if (found->package().empty()) {
-    refuse_unknown_version(finder, push, *find(*found, name));
+    for (const VersionBound& bound : push.cabal().bounds())
+      refuse_unknown_version(finder, bound, *find(*found, name));
   } else if (!visible.packages.contains(found->package())) {
     throw Refusal(
         "{} the package {}, which is not in `build-depends`: add it, or push the package that is meant",

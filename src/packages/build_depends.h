@@ -16,4 +16,7 @@ Finder::Found find_in_build_depends(Finder& finder, const Manifest& push, const 
 // `imported` has the pushes that it imports from directly. It also checks the bounds on other packages.
 void check_build_depends(Finder& finder, const Manifest& push, const std::vector<const Manifest*>& imported);
 
+// A module with no Cabal file may stand for any package that is needed, and that was never pushed by name.
+void refuse_unknown_version(Finder& finder, const VersionBound& bound, const Module& module);
+
 }  // namespace lazuli::packages

@@ -23,8 +23,17 @@ bool is_newest(Catalogue& catalogue, const Module& module) {
 
 const Manifest* push_before(Catalogue& catalogue, const std::string& name, const CabalFile& cabal) {
   catalogue.foresee(name);
-  if (!cabal.name().empty()) {
-    if (const Manifest* own = catalogue.push_of(seal_of(catalogue.user(), cabal.name()))) return own;
+  if (const std::string seal = seal_of(catalogue.user(), cabal); !seal.empty()) {
+    const Manifest* own = catalogue.push_of(seal);
+    if (own != nullptr && !cabal.name().empty()) return own;
+    // A later push with all of its modules is of the same folder, at another path.
+    const Manifest* last = catalogue.push_of(name);
+    if (own != nullptr && last != nullptr && find(*own, name) != nullptr &&
+        !std::ranges::all_of(own->modules(),
+                             [&](const Module& one) { return find(*last, one.name()) != nullptr; }))
+      throw Refusal(
+          "{} has since been pushed from elsewhere, so this file could be of two packages: push its folder",
+          name);
   }
   const Manifest* push = catalogue.push_of(name);
   if (push == nullptr || push->owner() != catalogue.user() || push->is_lone_file()) return nullptr;
@@ -32,6 +41,10 @@ const Manifest* push_before(Catalogue& catalogue, const std::string& name, const
     if (!cabal.name().empty() && cabal.name() != push->package()) return nullptr;
     if (const Manifest* newest = catalogue.push_of(seal_of(*push)))
       return find(*newest, name) != nullptr ? newest : nullptr;
+  }
+  if (push->package().empty() && !seal_of(*push).empty()) {
+    const Manifest* newest = catalogue.push_of(seal_of(*push));
+    if (newest != nullptr && newest->number() > push->number()) return nullptr;
   }
   // A plain folder whose other modules have all moved away is no package any more.
   bool is_left = push->modules_size() == 1;
@@ -67,10 +80,11 @@ void require_same_package(const Manifest& before, const File& file, const CabalF
   }
 }
 
-// A file that is pushed alone cannot import hidden modules, so it would get any others of their names.
+// A file outside its package's folder cannot import hidden modules, so it would get any others of their
+// names.
 void refuse_hidden_imports(const Manifest& before, const File& file) {
   for (const std::string& name : file.imports) {
-    if (const Module* hidden = find(before, before.package() + ":" + name)) {
+    if (const Module* hidden = find_hidden(before, name)) {
       throw Refusal(
           "{} came with the hidden {}, but {} alone would import another {}: push its package's folder",
           file.module, hidden->name(), file.file_name, name);
@@ -78,11 +92,23 @@ void refuse_hidden_imports(const Manifest& before, const File& file) {
   }
 }
 
+void require_same_hidden(const Manifest* before, const File& file, const std::vector<Module>& hidden) {
+  for (const Module& module : hidden) {
+    const Module* pushed = before != nullptr ? find(*before, module.name()) : nullptr;
+    if (pushed != nullptr && pushed->hash() == module.hash()) continue;
+    throw Refusal("{} needs the hidden {}, which {}: push its package's folder", file.file_name,
+                  module.name(), pushed != nullptr ? "has changed" : "has not been pushed");
+  }
+}
+
 }  // namespace
 
-FilePush complete_push(Catalogue& catalogue, const File& file, const CabalFile& cabal) {
+FilePush complete_push(Catalogue& catalogue, const File& file, const CabalFile& cabal,
+                       const std::vector<Module>& hidden) {
   FilePush push{.cabal = cabal};
+  push.cabal.clear_folder();
   const Manifest* before = push_before(catalogue, file.module, cabal);
+  require_same_hidden(before, file, hidden);
   if (before != nullptr) {
     refuse_hidden_imports(*before, file);
     if (cabal.name().empty()) {
@@ -101,17 +127,18 @@ FilePush complete_push(Catalogue& catalogue, const File& file, const CabalFile& 
     const Manifest* last = catalogue.push_of(file.module);
     push.is_lone_file = last == nullptr || last->is_lone_file();
   }
-  if (!push.cabal.name().empty()) {
-    const bool is_sealed = before != nullptr && !before->cabal().name().empty();
-    push.follows.push_back(
-        version_of(seal_of(catalogue.user(), push.cabal.name()), is_sealed ? before->number() : 0));
+  if (const std::string seal = seal_of(catalogue.user(), push.cabal); !seal.empty()) {
+    const bool is_sealed = before != nullptr && seal_of(before->owner(), before->cabal()) == seal;
+    push.follows.push_back(version_of(seal, is_sealed ? before->number() : 0));
   }
   const auto place = std::ranges::find(push.modules, file.module, &Module::name);
   (place == push.modules.end() ? push.modules.emplace_back() : *place) = version_of(file.module, 0);
 
   auto& left_out = *push.cabal.mutable_left_out();
   const auto is_there = [&](const std::string& name) {
-    return std::ranges::count(push.modules, name, &Module::name) > 0;
+    return std::ranges::count(push.modules, name, &Module::name) > 0 ||
+           (before != nullptr && name != syntax::without_package(name) &&
+            find_hidden(*before, syntax::without_package(name)) != nullptr);
   };
   left_out.erase(std::remove_if(left_out.begin(), left_out.end(), is_there), left_out.end());
   return push;

@@ -5,9 +5,10 @@
 // extensions, macros and `build-depends`. Otherwise it is the package that has a module of its name. If there
 // is none, the file is a package by itself.
 //
-// Push the folder instead if the file is a hidden module or imports one, if a module of another plain folder
-// imports its own module of that name, if another of the package's modules has since been pushed elsewhere,
-// or if the Cabal file now has another `version`, or exposes, hides or drops a module that was pushed.
+// Push the folder instead if another has taken the name from the plain folder in which the file lies, if the
+// file is a hidden module, if a hidden module that it needs has changed, if another of the package's modules
+// has since been pushed elsewhere, or if the Cabal file now has another `version`, or exposes, hides or drops
+// a module that was pushed.
 #pragma once
 
 #include "packages/lock.h"
@@ -22,7 +23,9 @@ struct FilePush {
   std::vector<Module> follows;
 };
 
-// `cabal` is empty unless a Cabal file lists the file. Throws Refusal or Unanswered.
-FilePush complete_push(Catalogue& catalogue, const File& file, const CabalFile& cabal);
+// `cabal` has only the file's folder unless a Cabal file lists the file. `hidden` are the names and hashes of
+// the hidden modules that it needs. Throws Refusal or Unanswered.
+FilePush complete_push(Catalogue& catalogue, const File& file, const CabalFile& cabal,
+                       const std::vector<Module>& hidden);
 
 }  // namespace lazuli::packages

@@ -6,6 +6,13 @@
 #include "syntax/packages.h"
 
 namespace lazuli::packages {
+namespace {
+
+std::string name_of_package(const Manifest& push) {
+  return push.package().empty() ? "a plain folder" : push.package();
+}
+
+}  // namespace
 
 const Manifest& Finder::exact(const std::string& name, uint64_t version) {
   if (const Manifest* push = catalogue_.push_of(name, version)) return *push;
@@ -49,7 +56,7 @@ const Manifest& Finder::add_fixed(Manifest push, const std::string& pin) {
     const uint64_t others = module == nullptr ? other.push.number() : module->version();
     if (others == version) continue;
     const auto need = [&, &name = name](uint64_t number) {
-      return is_seal(name) ? fmt::format("push {} of {}", number, added.push.package())
+      return is_seal(name) ? fmt::format("push {} of {}", number, name_of_package(added.push))
                            : fmt::format("{}={}", name, number);
     };
     throw Refusal("the pins conflict: {} needs {}, but {} needs {}. Remove one, or pin versions that agree",
@@ -83,10 +90,26 @@ const Manifest* Finder::fixed_with(const std::string& name) const {
 }
 
 const Manifest& Finder::successor_of(const Manifest& push) {
-  if (push.package().empty()) return push;
+  if (seal_of(push).empty()) return push;
   if (const Manifest* fixed = fixed_with(seal_of(push))) return *fixed;
   const Manifest* newest = catalogue_.push_of(seal_of(push));
-  return newest == nullptr ? push : *newest;
+  // A replica of release 0.9.0 or before gives a plain folder no seal.
+  return newest == nullptr || (push.package().empty() && newest->number() < push.number()) ? push : *newest;
+}
+
+// For a push of a plain folder: see Note [Seals].
+void Finder::refuse_if_replaced(const Manifest& push, const std::string& pin) {
+  for_each_answered(push.modules(), [&](const Module& module) {
+    const Manifest* last = catalogue_.push_of(module.name());
+    if (last == nullptr || last->is_retirement()) return;
+    const Module& newest = *packages::find(*last, module.name());
+    if (newest.version() <= module.version()) return;
+    throw Refusal(
+        "{0} is stale: its folder's {1} has since been pushed without it, as {2}. If it was not dropped, "
+        "push "
+        "its folder again, or add --pin {0}. Two plain folders cannot share a module's name",
+        pin, module.name(), describe(newest));
+  });
 }
 
 const Manifest* Finder::find(const std::string& importer, const std::string& name) {
@@ -103,31 +126,51 @@ const Manifest* Finder::find(const std::string& importer, const std::string& nam
         importer, name, last->owner(), pin);
   }
   const Manifest& push = successor_of(*last);
-  if (packages::find(push, name) != nullptr) return &push;
+  if (packages::find(push, name) != nullptr) {
+    if (push.package().empty() && !push.is_lone_file()) refuse_if_replaced(push, pin);
+    return &push;
+  }
   if (const auto fixed = fixed_by_name_.find(seal_of(push)); fixed != fixed_by_name_.end()) {
     if (fixed->second->pin.empty())
-      throw Refusal(
-          "{} imports {}, which the package {} now hides or drops: expose it, or first push it elsewhere",
-          importer, name, push.package());
+      throw Refusal("{} imports {}, which {} now hides or drops: expose it, or first push it elsewhere",
+                    importer, name, describe_package(push));
     throw Refusal(
         "the program would have two pushes of {0}: the pin {1} needs push {2}, but {3} imports {4}, which "
         "that "
         "lacks. Remove the pin, or pin a version that was pushed with {4}",
-        push.package(), fixed->second->pin, push.number(), importer, pin);
+        name_of_package(push), fixed->second->pin, push.number(), importer, pin);
   }
-  const Module* hidden = packages::find(push, push.package() + ":" + name);
+  const Module* hidden = find_hidden(push, name);
   throw Refusal("{0} is stale: {1}. Push a package that exposes it, or add --pin {0}", pin,
                 hidden != nullptr ? "its package has since hidden it, as " + describe(*hidden)
-                                  : "a later push of the package " + push.package() + " does not expose it");
+                                  : "a later push of " + describe_package(push) + " does not expose it");
 }
 
 // A package with no name is succeeded by a push that has all of its modules, exposed or not.
 bool Finder::may_take_the_place(const Manifest& now, const Manifest& then, const std::string& name) const {
   if (!then.package().empty()) return seal_of(now) == seal_of(then);
+  if (!seal_of(then).empty() && seal_of(now) == seal_of(then)) return true;
   std::set<std::string_view> kept;
   for (const Module& module : now.modules()) kept.insert(syntax::without_package(module.name()));
   return pins_.contains(name) ||
          std::ranges::all_of(then.modules(), [&](const Module& one) { return kept.contains(one.name()); });
+}
+
+// The import came through a package that exported it again, and that may now have it from elsewhere.
+Finder::Found Finder::find_again(const Manifest& push, const Module& importer, const std::string& name,
+                                 const Manifest& then) {
+  if (push.cabal().name().empty() || then.cabal().name().empty() ||
+      lists(push.cabal().needs(), then.package()))
+    return {};
+  Visible seen = visible(push, name);
+  if (seen.packages.contains(then.package())) return {};
+  std::erase_if(seen.pushes, [&](const Manifest* one) { return packages::find(*one, name) == nullptr; });
+  if (seen.pushes.size() == 1) return {seen.pushes[0], std::move(seen.forwarders)};
+  if (seen.pushes.empty() && seen.forwarders.empty()) return {};
+  throw Refusal(
+      "{0} imports {1} of {2}, but the packages that it needs now export another: add --pin {0}, or push {3} "
+      "again",
+      describe(importer), name, then.package(), importer.name());
 }
 
 Finder::Found Finder::find(const Manifest& push, const Module& importer, const std::string& name) {
@@ -141,6 +184,7 @@ Finder::Found Finder::find(const Manifest& push, const Module& importer, const s
 
   catalogue_.foresee(name);
   const Manifest& then = exact(name, meant->version());
+  if (Found other = find_again(push, importer, name, then); other.push != nullptr) return other;
   const Manifest* now = then.cabal().name().empty() ? nullptr : &successor_of(then);
   if (now == nullptr || packages::find(*now, name) == nullptr || catalogue_.is_in_library(name))
     now = find(describe(importer), name);

@@ -52,6 +52,9 @@ class Finder {
   [[nodiscard]] const Manifest* fixed_with(const std::string& name) const;
   // The fixed push of its package, or else the newest.
   const Manifest& successor_of(const Manifest& push);
+  void refuse_if_replaced(const Manifest& push, const std::string& pin);
+  Found find_again(const Manifest& push, const Module& importer, const std::string& name,
+                   const Manifest& then);
   bool may_take_the_place(const Manifest& now, const Manifest& then, const std::string& name) const;
 
   Catalogue& catalogue_;

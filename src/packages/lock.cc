@@ -38,7 +38,7 @@ class Locker {
   Lock for_push(const CabalFile& cabal) && {
     Manifest push;
     for (const std::string& package : cabal.needs()) finder_.catalogue().foresee(seal_of("", package));
-    if (!cabal.name().empty()) push.set_owner(finder_.catalogue().user());
+    if (!seal_of("", cabal).empty()) push.set_owner(finder_.catalogue().user());
     push.set_package(cabal.name());
     *push.mutable_cabal() = cabal;
     for (const File& file : files_) push.add_modules()->set_name(file.module);
@@ -130,6 +130,7 @@ class Locker {
     for (const Use& asker : used) {
       if (asker.push->cabal().needs().empty()) continue;
       for (const Use& other : used) check_bounds(asker, other);
+      check_unnamed_needs(asker);
     }
   }
 
@@ -166,8 +167,10 @@ class Locker {
                    ? "Add what it needs of the other to this push, or push that again without " + name
                    : "Remove the pin, or rename that module in one of them";
     throw Refusal("the program would have two pushes with {}: that of {}, and {}{}. {}",
-                  is_seal(name) ? "the name " + name : "a module " + name, describe_use(one),
-                  other.push == new_push_ ? "" : "that of ", describe_use(other), advice);
+                  !is_seal(name)                ? "a module " + name
+                  : one.push->package().empty() ? "the same folder"
+                                                : "the name " + name,
+                  describe_use(one), other.push == new_push_ ? "" : "that of ", describe_use(other), advice);
   }
 
   // A program has one module of each name.
@@ -228,6 +231,23 @@ class Locker {
     }
     throw Refusal("{}, but the program would have {}: {}, or mend `build-depends` and push {} again", *bound,
                   describe_version(push), advice, asker.push->package());
+  }
+
+  // What a dependency takes from a module with no Cabal file may be of any package that it needs, and that
+  // was never pushed by name. So the asker's bound on such a package cannot be shown to hold.
+  void check_unnamed_needs(const Use& asker) {
+    std::vector<const Manifest*> reached(asker.imported.begin(), asker.imported.end());
+    for (size_t i = 0; i < reached.size(); ++i) {
+      const Manifest& between = *reached[i];
+      for (const Manifest* next : use_of(&between).imported) {
+        if (std::ranges::count(reached, next) == 0) reached.push_back(next);
+        if (!next->package().empty()) continue;
+        for (const VersionBound& bound : asker.push->cabal().bounds()) {
+          if (lists(between.cabal().needs(), bound.package()))
+            refuse_unknown_version(finder_, bound, *use_of(next).modules.at(0));
+        }
+      }
+    }
   }
 
   Finder finder_;

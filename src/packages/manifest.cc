@@ -2,10 +2,17 @@
 
 #include <algorithm>
 
+#include "syntax/packages.h"
+
 namespace lazuli::packages {
 
+std::string seal_of(const std::string& owner, const CabalFile& cabal) {
+  if (!cabal.name().empty()) return seal_of(owner, cabal.name());
+  return cabal.folder().empty() ? "" : seal_of(owner, "." + cabal.folder());
+}
+
 std::string seal_of(const Manifest& push) {
-  return push.package().empty() ? "" : seal_of(push.owner(), push.package());
+  return push.package().empty() ? seal_of(push.owner(), push.cabal()) : seal_of(push.owner(), push.package());
 }
 
 const Module* find(const google::protobuf::RepeatedPtrField<Module>& modules, std::string_view name) {
@@ -13,10 +20,17 @@ const Module* find(const google::protobuf::RepeatedPtrField<Module>& modules, st
   return found == modules.end() ? nullptr : &*found;
 }
 
+const Module* find_hidden(const Manifest& push, std::string_view name) {
+  const auto found = std::ranges::find_if(push.modules(), [&](const Module& module) {
+    return module.name() != name && syntax::without_package(module.name()) == name;
+  });
+  return found == push.modules().end() ? nullptr : &*found;
+}
+
 Versions names_of(const Manifest& push) {
   Versions names;
   for (const Module& module : push.modules()) names[module.name()] = module.version();
-  if (!push.package().empty()) names[seal_of(push)] = push.number();
+  if (const std::string seal = seal_of(push); !seal.empty()) names[seal] = push.number();
   return names;
 }
 

@@ -6,6 +6,8 @@
 #include "store/encoding.h"
 #include "store/limits.h"
 #include "store/session.h"
+#include "syntax/module_text.h"
+#include "syntax/packages.h"
 
 namespace lazuli::store {
 namespace {
@@ -29,6 +31,38 @@ Modules versions_of(const std::vector<packages::Module>& modules) {
     version.set_hash(module.hash());
   }
   return versions;
+}
+
+bool is_hidden(const std::string& module) { return syntax::without_package(module) != module; }
+
+// Another user's package of the same name may have had a hidden module first: see Note [Hidden modules].
+std::map<std::string, std::string> new_names(packages::Catalogue& catalogue, const Program& package) {
+  std::map<std::string, std::string> names;
+  packages::for_each_answered(package.sources(), [&](const Source& source) {
+    const packages::Manifest* last =
+        is_hidden(source.module()) ? catalogue.push_of(source.module()) : nullptr;
+    if (last != nullptr && last->owner() != catalogue.user())
+      names[source.module()] = syntax::with_owner(source.module(), catalogue.user());
+  });
+  return names;
+}
+
+void rename(Source& source, const std::map<std::string, std::string>& names) {
+  std::vector<std::string> hidden;
+  bool has_changed = false;
+  const auto update = [&](std::string& name) {
+    if (const auto found = names.find(name); found != names.end()) {
+      name = found->second;
+      has_changed = true;
+    }
+    if (is_hidden(name)) hidden.push_back(name);
+  };
+  std::ranges::for_each(*source.mutable_imports(), update);
+  update(*source.mutable_module());
+  if (has_changed) {
+    source.set_text(syntax::with_hidden(source.file_name(), hidden,
+                                        syntax::without_hidden(source.file_name(), source.text())));
+  }
 }
 
 }  // namespace
@@ -75,11 +109,17 @@ Task<Program> Session::resolve(Program program, Versions pins) {
 }
 
 Task<> Session::complete(Push& push) {
+  std::vector<packages::Module> hidden;
+  for (; push.sources_size() > 1; push.mutable_sources()->RemoveLast()) {
+    const Source& source = *push.sources().rbegin();
+    hidden.emplace_back().set_name(source.module());
+    hidden.back().set_hash(bytes_of(Hash::of(source.text())));
+  }
   Request others;
   const Source& file = *others.mutable_resolve()->mutable_program()->add_sources() = push.sources(0);
   packages::FilePush whole;
   const auto choice = [&, files = files_of(others.resolve().program())](packages::Catalogue& catalogue) {
-    whole = packages::complete_push(catalogue, files[0], push.cabal());
+    whole = packages::complete_push(catalogue, files[0], push.cabal(), hidden);
   };
   co_await choose(push.user(), std::cref(choice));
   *push.mutable_cabal() = whole.cabal;
@@ -99,8 +139,15 @@ Task<> Session::complete(Push& push) {
 Task<std::vector<ModuleVersion>> Session::push(Program package, std::string user, bool is_whole_package,
                                                packages::CabalFile cabal, bool only_checks) {
   check_limits(package);
+  std::map<std::string, std::string> names;
+  const auto naming = [&](packages::Catalogue& catalogue) { names = new_names(catalogue, package); };
+  co_await choose(user, std::cref(naming));
+  for (Source& source : *package.mutable_sources()) rename(source, names);
   const Source& first = package.sources(0);
-  const bool is_one_file = !is_whole_package && package.sources_size() == 1 &&
+  // A file comes with the hidden modules that it needs.
+  const bool is_one_file = !is_whole_package &&
+                           std::all_of(package.sources().begin() + 1, package.sources().end(),
+                                       [](const Source& one) { return is_hidden(one.module()); }) &&
                            first.text() != packages::retirement_text(first.module());
   while (true) {
     Request request;

@@ -313,8 +313,7 @@ class Lexer {
 
   void hide_modules(std::string_view names) {
     for (const std::string& name : split_words(names, WordRule::Spaces, here())) {
-      if (!is_package_name(name.substr(0, name.find(':'))) || !is_module_name(without_package(name)))
-        fail(here(), "`{}` is not the name of a hidden module", name);
+      if (!is_hidden_name(name)) fail(here(), "`{}` is not the name of a hidden module", name);
       out_.hidden_modules.emplace(without_package(name), names_.intern(name));
     }
   }

@@ -88,6 +88,23 @@ bool is_package_name(std::string_view text) {
          std::ranges::all_of(text, [](char c) { return absl::ascii_isalnum(c) || c == '-'; });
 }
 
+// A dot in a module's name stands for a folder, and no user's name has a plus.
+std::string with_owner(std::string_view module, std::string_view owner) {
+  std::string mark = fmt::format("@{}", owner);
+  std::ranges::replace(mark, '.', '+');
+  return std::string(module).insert(module.find(':'), mark);
+}
+
+bool is_hidden_name(std::string_view text) {
+  const std::string_view start = text.substr(0, text.find(':'));
+  const std::string_view package = start.substr(0, start.find('@'));
+  const auto is_of_owner = [](char c) {
+    return absl::ascii_isalnum(c) || std::string_view("@+_-").find(c) != std::string_view::npos;
+  };
+  return is_package_name(package) && std::ranges::all_of(start, is_of_owner) &&
+         is_module_name(without_package(text));
+}
+
 bool is_module_name(std::string_view text) {
   return std::ranges::all_of(between_dots(text), is_capitalised_name);
 }

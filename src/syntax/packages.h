@@ -5,6 +5,8 @@
 // can spell. Each text of the package that mentions it begins with {-# LAZULI_HIDDEN routes:Config #-}, which
 // gives `Config` that meaning in its header and imports. So a program still has one module of each name, and
 // a text means the same in a push, in a job and in what `get JOB` writes.
+//
+// A name has one owner. If another user's `routes` already has that one, the module is `routes@bob:Config`.
 #pragma once
 
 #include <cstdint>
@@ -31,6 +33,10 @@ bool is_module_name(std::string_view text);
 // it finds its package as usual, and the compiler gives the reason, which is one line.
 std::string skipped_text(std::string_view module, std::string_view reason);
 std::optional<std::string_view> reason_for_skipping(std::string_view text);
+
+// For a hidden module.
+std::string with_owner(std::string_view module, std::string_view owner);
+bool is_hidden_name(std::string_view text);
 
 // A module's name as its own text spells it.
 inline std::string_view without_package(std::string_view module) {

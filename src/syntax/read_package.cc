@@ -121,22 +121,23 @@ CabalLibrary library_of(const std::vector<fs::path>& cabal_files,
   return library;
 }
 
-// A hidden module has the version of its importers, so neither can be pushed without the other.
 Package read_part(const fs::path& file, const std::string& name, CabalLibrary library) {
-  const auto refuse_if_hidden = [&](const std::string& module) {
-    if (std::ranges::count(library.exposed, module) > 0 || !find_module(library.lookup.folders, module))
-      return;
-    throw Error("{} {} the hidden {}:{}, and so cannot be pushed alone: push its package's folder",
-                file.string(), module == name ? "is" : "imports", library.package, module);
-  };
-  refuse_if_hidden(name);
+  if (std::ranges::count(library.exposed, name) == 0) {
+    throw Error("{} is the hidden {}:{}, and so cannot be pushed alone: push its package's folder",
+                file.string(), library.package, name);
+  }
   Package part{.modules = {read_module(file, library.lookup)}};
   const ModuleSummary& summary = part.modules[0].summary;
   if (summary.name != name) {
     throw Error("{}:1:1: error: the package {} has this file as `{}`, but it holds the module `{}`",
                 file.string(), library.package, name, summary.name);
   }
-  std::ranges::for_each(summary.imports, refuse_if_hidden);
+  Lookup unexposed = library.lookup;
+  unexposed.skipped.insert(library.exposed.begin(), library.exposed.end());
+  std::ranges::move(read_imports(unexposed.folders[0] / "", summary.imports, unexposed),
+                    std::back_inserter(part.modules));
+  add_paths_module(part.modules, library);
+  hide_unexposed(part.modules, library);
   std::ranges::remove_copy(library.exposed, std::back_inserter(part.left_out), name);
   for (const std::string& hidden : library.hidden) part.left_out.push_back(library.package + ":" + hidden);
   part.library = std::move(library);

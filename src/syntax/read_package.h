@@ -55,7 +55,8 @@ struct Package {
 
 // The library of the folder's Cabal file, or else every module under the folder but Main.
 Package read_package(const std::filesystem::path& folder, const std::vector<std::string>& extensions);
-// One module. If the nearest Cabal file at or above it has it in its library, it is read as a part of that.
+// One module. If the nearest Cabal file at or above it has it in its library, it is read as a part of that,
+// and the hidden modules that it needs follow it.
 Package read_alone(const std::filesystem::path& file, const std::vector<std::string>& extensions);
 
 }  // namespace lazuli::syntax

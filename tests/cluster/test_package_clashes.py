@@ -83,7 +83,7 @@ def test_an_import_follows_its_dependency_and_no_other_package(cluster, push, pr
 def test_a_file_that_is_pushed_alone_does_not_swap_a_hidden_import(cluster, push, printing, program):
     push("public", Depth=77)
     folder = push("dives", ["Depth"], Dive="Depth", Depth=1)
-    assert "Dive.hs imports the hidden dives:Depth" in cluster.fails(1, "push", folder / "Dive.hs")
+    cluster.ok("push", folder / "Dive.hs")
     copy = program(module_text("Dive", "Depth"), "alone/Dive.hs")
     assert "the hidden dives:Depth" in cluster.fails(1, "push", copy)
     assert cluster.ok("eval", printing("Dive")) == "[1]\n"
@@ -179,14 +179,17 @@ def test_two_users_packages_of_one_name_are_two(cluster, push, package, printing
     cluster.ok("push", "--user=ian", package("sheds", needs="tools", Shed="Saw"))
 
 
-def test_nor_does_a_file_that_is_pushed_alone_get_a_new_import_of_a_hidden_name(cluster, push, package, program):
+def test_a_files_new_import_of_a_hidden_name_is_of_its_own_package(cluster, push, package, program, printing):
     push("open", Slope=77)
     folder = push("hills", ["Slope"], Hill=0, Ridge="Slope", Slope=1)
     assert "is the hidden hills:Slope" in cluster.fails(1, "push", folder / "Slope.hs")
     cluster.ok("push", program(module_text("Hill", 2), "alone/Hill.hs"))
     package("hills", ["Slope"], Hill="Slope", Peak="Slope", Slope=1)
-    for file in (folder / "Hill.hs", folder / "Peak.hs", program(module_text("Hill", "Slope"), "alone/Hill.hs")):
-        assert "the hidden hills:Slope" in cluster.fails(1, "push", file)
+    assert "the hidden hills:Slope" in cluster.fails(1, "push", program(module_text("Hill", "Slope"), "alone/Hill.hs"))
+    package("hills", ["Slope"], Hill="Slope", Ridge="Slope", Peak="Slope", Slope=1)
+    for file in (folder / "Hill.hs", folder / "Peak.hs"):
+        cluster.ok("push", file)
+    assert cluster.ok("eval", printing("Hill", "Peak")) == "[1,1]\n"
 
 
 def test_a_file_of_a_package_is_pushed_as_a_part_of_it(cluster, push, printing, program):
@@ -267,7 +270,7 @@ def test_a_folder_is_not_mixed_with_the_cabal_package_that_it_became(cluster, pu
     cluster.ok("push", oar.parent)
     assert "two pushes with a module Mast" in cluster.fails(1, "push", package("yachts", Mast="Oar"))
     push("yachts", Mast=2)
-    assert "Add --pin Mast=1," in cluster.fails(1, "eval", printing("Mast", "Oar"))
+    assert "add --pin Oar=1" in cluster.fails(1, "eval", printing("Mast", "Oar"))
     assert cluster.ok("eval", "--pin=Oar=1", printing("Mast", "Oar")) == "[1,77]\n"
     cluster.ok("push", oar)
     assert cluster.ok("eval", printing("Mast", "Oar")) == "[2,77]\n"
@@ -453,14 +456,15 @@ def test_one_pin_goes_back_past_many_packages_that_have_moved_on(cluster, push, 
     assert cluster.ok("eval", "--pin=Crown=1", printing(*crowns)) == f"[1{',1' * 10}]\n"
 
 
-def test_a_dependency_keeps_what_it_imports_through_a_reexport(cluster, push, printing):
+def test_an_import_follows_what_its_dependency_now_exports_again(cluster, push, printing):
     push("pines", Cone=2)
     push("firs", Cone=77)
     push("groves", needs="firs", fields="reexported-modules: Cone", Grove=0)
     push("jays", needs="groves", Jay="Cone")
     push("groves", version="2", needs="pines", fields="reexported-modules: Cone", Grove=0)
     push("hawks", needs="jays, groves >=2", Hawk="Jay")
-    assert cluster.ok("eval", printing("Hawk")) == "[77]\n"
+    assert cluster.ok("eval", printing("Hawk")) == "[2]\n"
+    assert cluster.ok("eval", "--pin=Jay=1", printing("Jay")) == "[77]\n"
 
 
 def test_a_file_that_is_a_copy_keeps_the_bounds_of_its_package(cluster, push, printing, program):
@@ -627,3 +631,72 @@ def test_a_job_runs_past_a_dropped_reexport(cluster, push, printing):
     assert cluster.ok("eval", printing("Roof", "Gutter")) == "[1,1]\n"
     push("rains", Rain=2)
     assert cluster.ok("eval", printing("Roof", "Gutter")) == "[1,2]\n"
+
+
+@pytest.fixture
+def plain(cluster, program):
+    def push_folder(path, **modules):
+        folder = program("", f"{path}/notes").parent
+        for earlier in folder.glob("*.hs"):
+            earlier.unlink()
+        for module, value in modules.items():
+            program(module_text(module, value), f"{path}/{module}.hs")
+        cluster.ok("push", folder)
+        return folder
+    return push_folder
+
+
+@pytest.mark.parametrize("path, kept", [("first", "Cost"), ("elsewhere", "Cost"), ("first", "Price")])
+def test_a_module_that_a_plain_folder_has_dropped_is_gone(cluster, plain, printing, program, path, kept):
+    cost, plan, kept, planner = (name + path + kept for name in ("Cost", "Plan", kept, "Planner"))
+    plain("first", **{cost: 1, plan: cost})
+    folder = plain(path, **{kept: 2, planner: kept})
+    assert f"{plan}=1 is stale" in cluster.fails(1, "eval", printing(plan))
+    assert cluster.ok("eval", f"--pin={plan}=1", printing(plan)) == "[1]\n"
+    cluster.ok("push", program(module_text(kept, 3), folder / f"{kept}.hs"))
+    assert cluster.ok("eval", printing(planner)) == "[3]\n"
+
+
+def test_a_file_is_not_given_to_another_plain_folder_that_has_its_name(cluster, plain, printing):
+    first = plain("one", Mason="Trowel", Trowel=1)
+    plain("other", Gardener="Trowel", Trowel=2)
+    assert "push its folder" in cluster.fails(1, "push", first / "Trowel.hs")
+    assert cluster.ok("eval", printing("Gardener")) == "[2]\n"
+    cluster.ok("push", first)
+    cluster.ok("push", first / "Trowel.hs")
+    assert cluster.ok("eval", printing("Mason")) == "[1]\n"
+    assert "is stale" in cluster.fails(1, "eval", printing("Gardener"))
+
+
+def test_an_importer_follows_a_plain_folder_that_has_renamed_another_module(cluster, plain, printing):
+    plain("lib", Spade=1, Rake=0)
+    plain("user", Digger="Spade")
+    plain("lib", Spade=2, Hoe=0)
+    assert cluster.ok("eval", printing("Digger")) == "[2]\n"
+
+
+def test_two_users_packages_of_one_name_may_hide_the_same_module(cluster, package, printing, tmp_path):
+    cluster.ok("push", "--user=amy", package("utils", ["Inside"], Lathe="Inside", Inside=1))
+    folder = package("utils", ["Inside"], Drill="Inside", Inside=2)
+    assert "utils@b+b:Inside=1" in cluster.ok("push", "--user=b.b", folder)
+    (folder / "Drill.hs").write_text(module_text("Drill", "Inside") + "more = ()\n")
+    assert cluster.ok("push", "--user=b.b", folder / "Drill.hs") == "Drill=2\n"
+    cluster.ok("get", cluster.submit("--time-limit=60", printing("Lathe", "Drill")), tmp_path / "again")
+    assert cluster.ok("eval", tmp_path / "again/Main.hs") == "[1,2]\n"
+
+
+def test_a_file_is_pushed_unless_a_hidden_module_that_it_needs_has_changed(cluster, push, printing, program):
+    folder = push("mines", ["Shaft", "Seam"], Mine="Shaft", Shaft="Seam", Seam=1)
+    file = program("module Mine where\nimport qualified Shaft\nvalue = 10 * Shaft.value\n", folder / "Mine.hs")
+    assert cluster.ok("push", file) == "Mine=2\n"
+    assert cluster.ok("eval", printing("Mine")) == "[10]\n"
+    program(module_text("Seam", 2), folder / "Seam.hs")
+    assert "mines:Seam, which has changed" in cluster.fails(1, "push", file)
+
+
+def test_a_bound_is_not_met_by_what_a_dependency_has_with_no_version(cluster, push, plain, printing):
+    push("winches", Winch=1)
+    push("docks", needs="winches, cables <2", Dock="Winch")
+    plain("cables", Cable=77)
+    push("winches", needs="cables", Winch="Cable")
+    assert "docks.cabal:7: " in cluster.fails(1, "eval", printing("Dock"))

@@ -1,5 +1,7 @@
 #include "store/services/push_service.h"
 
+#include <absl/strings/ascii.h>
+
 #include <map>
 #include <set>
 
@@ -76,9 +78,9 @@ std::vector<ModuleRecord> records_of(Program program, const Push& push, const Mo
     contents += bytes_of(Hash::of(source.text())) + bytes_of(question_of(source.module(), source.version()));
   for (int i = 0; i < push.sources_size(); ++i) program.mutable_sources(i)->set_version(common.version());
   std::vector<Source> sources(program.sources().begin(), program.sources().begin() + push.sources_size());
-  if (!push.cabal().name().empty()) {
+  if (const std::string name = packages::seal_of(common.owner(), push.cabal()); !name.empty()) {
     Source& seal = sources.emplace_back();
-    seal.set_module(packages::seal_of(common.owner(), push.cabal().name()));
+    seal.set_module(name);
     seal.set_version(common.version());
   }
   std::vector<ModuleRecord> modules;
@@ -95,6 +97,18 @@ std::vector<ModuleRecord> records_of(Program program, const Push& push, const Mo
     for (const Source& other : sources) module.add_package_modules(other.module());
   }
   return modules;
+}
+
+// A seal has nothing of its own but its name, so any record of its push gives it.
+ModuleRecord seal_beside(ModuleRecord module) {
+  const std::string name = *module.package_modules().rbegin();
+  module.clear_source();
+  module.mutable_source()->set_module(name);
+  module.mutable_source()->set_version(module.version().version());
+  module.mutable_version()->set_module(name);
+  module.mutable_version()->set_hash(bytes_of(Hash::of("")));
+  module.mutable_imports()->Clear();
+  return module;
 }
 
 void add_published(Reply& reply, const ModuleRecord& module) {
@@ -147,6 +161,8 @@ Task<Program> PushService::check(const Asker& asker, const Push& request) {
   check_limits(program);
   if (request.cabal().ByteSizeLong() * names.size() > kMaxSourceBytes)
     refuse("the Cabal file's lists are too long");
+  if (!std::ranges::all_of(request.cabal().folder(), absl::ascii_isxdigit))
+    refuse("the folder's name is malformed");
   packages::require_readable_bounds(request.cabal());
   co_await modules_.supply(program, request.imports());
   const Program checked = names.size() == 1 ? program : with_importer_of_all(program, request);
@@ -162,17 +178,30 @@ Task<View> PushService::read_number(const std::string& name, uint64_t number) {
 }
 
 // Once a module's numbers below this one are decided, no other push of it can come between. One that has such
-// a number is harmless only if its last module has lost, which this brings about if it can.
-Task<bool> PushService::has_rival(std::string name, uint64_t followed, uint64_t number, std::string content) {
+// a number is harmless only if its last module has lost, which this brings about if it can. If it has won
+// instead, only its seal may be unwritten, and this writes that.
+Task<bool> PushService::has_rival(std::string name, uint64_t followed, uint64_t number,
+                                  const ModuleRecord& own) {
+  const std::string content = content_of(own);
   for (uint64_t between = followed + 1; between < number; ++between) {
     const Question question{question_of(name, between)};
     const std::optional<std::string> decided = co_await decider_.decide(question, kNoContent);
     if (decided == kNoContent || decided == content) continue;
-    const std::optional<Record> rival = co_await quorum_.fetch(key_in_package(name, between));
+    std::optional<ModuleRecord> rival;
+    std::vector<std::string> names{name};
+    if (is_seal(name)) names.assign(own.package_modules().begin(), own.package_modules().end());
+    for (size_t i = 0; i < names.size() && !rival; ++i) {
+      const std::optional<Record> record = co_await quorum_.fetch(key_in_package(names[i], between));
+      if (record && decode<ModuleRecord>(record->value()).package() == decided)
+        rival = decode<ModuleRecord>(record->value());
+    }
     if (!rival) co_return true;
-    const Question last{
-        question_of(*decode<ModuleRecord>(rival->value()).package_modules().rbegin(), between)};
-    if (co_await decider_.decide(last, kNoContent) == decided) co_return true;
+    const std::string last_name = *rival->package_modules().rbegin();
+    const Question last{question_of(last_name, between)};
+    if (co_await decider_.decide(last, kNoContent) != decided) continue;
+    if (is_seal(last_name) && !co_await quorum_.fetch(key_in_package(last_name, between)))
+      co_await quorum_.write(record_of(seal_beside(*rival)));
+    co_return true;
   }
   co_return false;
 }
@@ -186,8 +215,8 @@ bool PushService::is_overtaken(const ModuleService::Lock& follows) {
   });
 }
 
-// A plain folder has no name, so a file that two live pushes have could be meant for either. The newest would
-// get it, and the other's importers would keep the old text.
+// For a plain folder with no seal. A file that two such pushes have could be meant for either, and the newest
+// would get it.
 void PushService::require_one_package(const ModuleRecord& file) {
   ModuleRecords& records = modules_.records();
   const std::string& name = file.version().module();
@@ -217,7 +246,9 @@ Task<Reply> PushService::reserve(const std::vector<ModuleRecord>& modules,
   for (const ModuleRecord& module : modules) {
     const std::string& name = module.version().module();
     const ModuleRecord newest = modules_.records().newest(name).value_or(ModuleRecord());
-    if (!follows.empty() && newest.version().hash() != module.version().hash()) require_one_package(module);
+    if (!follows.empty() && !is_seal(modules.back().version().module()) &&
+        newest.version().hash() != module.version().hash())
+      require_one_package(module);
     lowest.push_back(std::max(newest.version().version(), floor) + 1);
     // Pushing the newest version again makes no new one, unless an earlier push may yet land above it.
     if (content_of(newest) == content_of(module) &&
@@ -250,7 +281,7 @@ Task<Reply> PushService::reserve(const std::vector<ModuleRecord>& modules,
   }
   for (const ModuleVersion& followed : follows) {
     const uint64_t from = std::max(followed.version(), floor);
-    if (!co_await has_rival(followed.module(), from, number, content_of(modules.back()))) continue;
+    if (!co_await has_rival(followed.module(), from, number, modules.back())) continue;
     co_await modules_.catch_up();
     if (is_overtaken(follows)) co_return Reply();
     unavailable("another push of the package has not ended: repeat the command, or push its folder");

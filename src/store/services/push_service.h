@@ -39,7 +39,7 @@ class PushService {
   Task<Program> check(const Asker& asker, const Push& request);
   Task<View> read_number(const std::string& name, uint64_t number);
   Task<Reply> reserve(const std::vector<ModuleRecord>& modules, const ModuleService::Lock& follows);
-  Task<bool> has_rival(std::string name, uint64_t followed, uint64_t number, std::string content);
+  Task<bool> has_rival(std::string name, uint64_t followed, uint64_t number, const ModuleRecord& own);
   void require_one_package(const ModuleRecord& file);
   bool is_overtaken(const ModuleService::Lock& follows);
   Task<Reply> publish(const net::Identity& identity, const std::vector<ModuleRecord>& modules);

@@ -291,10 +291,11 @@ TEST_F(NamedPackages, AnOldFileReachesItsSiblingsThoughOneHasMovedAway) {
   plant_push({"Price", "Util", "Rate"}, 1);
   plant_push({"Util", "Other"}, 2);
   plant_file("Rate", 2);
-  EXPECT_EQ(versions_for({"Price"}), "Price=1 Rate=2");
+  EXPECT_THAT(versions_for({"Price"}), HasSubstr("Price=1 is stale"));
+  EXPECT_EQ(versions_for({"Price"}, {{"Rate", 2}}), "Price=1 Rate=2");
 }
 
-TEST_F(NamedPackages, AFileIsNotPushedOverAPushThatIsDecidedAndMayYetLand) {
+TEST_F(NamedPackages, AFileFollowsAPushThatWasDecidedAndThenCutOff) {
   push("p", {"A", "B"});
   std::string exit;
   const World::User slow = world.connect_only_to(0);
@@ -310,12 +311,9 @@ TEST_F(NamedPackages, AFileIsNotPushedOverAPushThatIsDecidedAndMayYetLand) {
   world.network.run_for(1s);
   ASSERT_TRUE(is_cut_off);
   const World::User quick = world.connect_only_to(1);
-  EXPECT_THAT(exit_of([&] { world.run(quick, push_one(*quick.session, source_of("B", "quick"), "")); }),
-              HasSubstr("69: another push of the package has not ended"));
+  EXPECT_EQ(exit_of([&] { world.run(quick, push_one(*quick.session, source_of("B", "quick"), "")); }), "0");
   world.network.set_tap(nullptr);
   world.network.run_for(10s);
-  world.run(slow, push_one(*slow.session, source_of("A", "slow"), ""));
-  world.run(quick, push_one(*quick.session, source_of("B", "quick"), ""));
   EXPECT_THAT((std::array{text_of("A"), text_of("B")}), testing::ElementsAre("slow", "quick"));
 }
 
@@ -364,7 +362,7 @@ TEST_F(NamedPackages, AnOldFileOfACabalPackageIsReadAsThePushBeforeWithThatFileR
   EXPECT_EQ(versions_for({"A", "B"}), "A=1 B=3 Util=4");
   EXPECT_EQ(versions_for({"A"}), "A=1 Util=4");
   EXPECT_EQ(versions_for({"A", "B"}, {{"B", 3}}), "A=1 B=3 Util=2");
-  EXPECT_THAT(versions_for({"B", "Dropped"}), HasSubstr("two pushes"));
+  EXPECT_THAT(versions_for({"B", "Dropped"}), HasSubstr("Dropped=1 is stale"));
 }
 
 TEST_F(NamedPackages, AnOldRecordHasTheNameInItsHiddenModules) {
@@ -378,8 +376,10 @@ TEST_F(NamedPackages, AnOldPushIsNotMixedWithANamedOneThatHasItsSibling) {
   plant_push({"Kept", "Dropped"}, 1);
   push("p", {"Kept"});
   push("", {"User"}, "Kept");
-  EXPECT_EQ(versions_for({"Dropped"}), "Dropped=1");
-  EXPECT_THAT(versions_for({"Dropped", "User"}), HasSubstr("two pushes with a module Kept"));
+  EXPECT_THAT(versions_for({"Dropped"}), HasSubstr("Dropped=1 is stale"));
+  EXPECT_EQ(versions_for({"Dropped"}, {{"Dropped", 1}}), "Dropped=1");
+  EXPECT_THAT(versions_for({"Dropped", "User"}, {{"Dropped", 1}}),
+              HasSubstr("two pushes with a module Kept"));
   push("q", {"Dropped"});
   EXPECT_EQ(versions_for({"Dropped", "User"}), "Dropped=2 User=1 Kept=2");
 }
