@@ -91,6 +91,10 @@ class Client::Impl {
 
   Reply ask(Request request) { return run(session_->ask(std::move(request))); }
 
+  void follow(const Hash& job) {
+    if (session_->followed() != job) reset(job);
+  }
+
   void interrupt() {
     interrupted_ = true;
     transport_->wake();
@@ -108,8 +112,8 @@ class Client::Impl {
   }
 
   // Drops whatever the last call left unfinished. A command that follows a job goes on doing so.
-  void reset() {
-    const std::optional<Hash> followed = session_ ? session_->followed() : std::nullopt;
+  void reset(std::optional<Hash> followed = std::nullopt) {
+    if (!followed && session_) followed = session_->followed();
     if (session_) earlier_receipt_ = receipt();
     session_.emplace(
         *transport_, config_.replicas, random_hash(),
@@ -185,6 +189,7 @@ void Client::pages(const Hash& job, const Files& files, const Sink& sink) {
 void Client::rows(const Hash& sweep, const RowSink& sink) { impl_->run(impl_->session().rows(sweep, sink)); }
 
 size_t Client::some_rows(const Hash& sweep, const std::vector<uint32_t>& numbers, const RowSink& sink) {
+  impl_->follow(sweep);  // Who has its rows' numbers has been told that it exists.
   return impl_->run(impl_->session().some_rows(sweep, numbers, sink)).jobs_size();
 }
 
