@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <array>
@@ -18,6 +19,7 @@ namespace lazuli::syntax {
 namespace {
 
 constexpr size_t kMaxDepth = 200;
+constexpr size_t kMaxFormatBytes = 1000;
 constexpr size_t kMaxVisitedBytes = size_t{32} << 20;  // Over all imports, and all values of the flags.
 
 constexpr auto kOtherSections = std::to_array<std::string_view>(
@@ -45,17 +47,35 @@ bool is_other_component(const CabalItem& item) {
                             item.name == "foreign-library" || (item.name == "library" && !item.text.empty()));
 }
 
+// It is 0, or a version that the range names: one that is in it, or just below it.
+Version lower_bound_of(const std::string& range) {
+  const auto holds = [&](const std::string& version) { return is_in_range(version, range).value_or(false); };
+  if (holds("0")) return {};
+  std::set<Version> bounds;
+  for (const auto word : absl::StrSplit(range, absl::ByAnyChar("<=>^&|(){},* \t\n"), absl::SkipEmpty())) {
+    std::string version(word);
+    if (version.ends_with('.')) version.pop_back();
+    if (holds(version) || holds(version + ".0")) bounds.insert(parse_version(version));
+  }
+  return bounds.empty() ? Version{} : *bounds.begin();
+}
+
+Version format_of(const CabalItem& field) {
+  const std::string text(absl::StripAsciiWhitespace(field.text));
+  if (text.size() > kMaxFormatBytes) fail(field.position, "this field is too long");
+  Version format = text.find_first_of("0123456789") == 0
+                       ? parse_version(text.substr(0, text.find_first_not_of("0123456789.")))
+                       : lower_bound_of(text);
+  if (format >= Version{1, 9}) format = std::max(format, Version{1, 10});  // Cabal rounds it up.
+  return format;
+}
+
 class Selector {
  public:
   CabalSections select(const std::vector<CabalItem>& items, const SourceFile& file) && {
     auto item = items.begin();
     for (; item != items.end() && item->is_field; ++item) out_.package.push_back(&*item);
-    for (const CabalItem* field : named(out_.package, "cabal-version")) {
-      const std::string& text = field->text;
-      const size_t begin = std::min(text.find_first_of("0123456789"), text.size());
-      if (text.starts_with('<')) continue;  // Only the lower bound counts.
-      format_ = parse_version(text.substr(begin, text.find_first_not_of("0123456789.", begin) - begin));
-    }
+    for (const CabalItem* field : named(out_.package, "cabal-version")) format_ = format_of(*field);
     for (; item != items.end(); ++item) add_top_level(*item);
     if (library_ == nullptr) throw Error("{}: there is no section `library`", file.name());
     std::vector<Plan> plans = best_plans(true);

@@ -195,3 +195,15 @@ def test_extensions_that_cabal_ignores_in_an_old_format_are_refused(cluster, pro
     files = {"@.hs": giving("top")}
     assert "p.cabal:6:" in cluster.fails(1, "push", write(program, text, files)[0])
     cluster.ok("push", write(program, text.replace("default-", ""), files)[0])
+
+
+@pytest.mark.parametrize("versions, is_new", [
+    ("==1.10.*", True), (">=1.9.2", True), (">=1.8 && >=1.10", True), ("<2 && >1.10", True), ("1.12", True),
+    ("\n  1.12", True), (">=1.10 || >=1.8", False), (">=1.12 || <1.2", False), (">1.8", False)])
+def test_the_format_is_the_lower_bound_of_its_range(cluster, program, versions, is_new):
+    text = f"name: p\nversion: 1\ncabal-version: {versions}\n{LIBRARY}  default-extensions: Strict\n"
+    folder = write(program, text, {"@.hs": giving("top")})[0]
+    if is_new:
+        cluster.ok("push", folder)
+    else:
+        assert "cabal-version: 1.10" in cluster.fails(1, "push", folder)
