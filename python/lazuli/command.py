@@ -5,6 +5,7 @@ A command has succeeded only if its report says so. Its exit code can be lost, a
 
 import atexit
 import base64
+import fcntl
 import json
 import os
 import subprocess
@@ -64,10 +65,11 @@ def bytes_of(word: Word) -> bytes:
 
 @contextmanager
 def file_with(pieces: Iterable[bytes]) -> Iterator[IO[bytes]]:
-    """It has no name, so nothing is left if Python is killed."""
+    """It has no name, so nothing is left if Python is killed. Its descriptor is none of a command's 0, 1 and 2."""
     with ExitStack() as stack:
         try:
-            file = stack.enter_context(tempfile.TemporaryFile(buffering=0))
+            with tempfile.TemporaryFile(buffering=0) as made:
+                file = stack.enter_context(open(fcntl.fcntl(made, fcntl.F_DUPFD_CLOEXEC, 3), "rb", buffering=0))
             # A full network folder says so only at a close.
             with open(os.dup(file.fileno()), "wb") as writer:
                 writer.writelines(pieces)

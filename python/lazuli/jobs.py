@@ -4,7 +4,9 @@ import json
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future, InvalidStateError, wait
+from concurrent.futures._base import PENDING
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 from .command import Command, Word, text_of
@@ -36,12 +38,21 @@ class Named:
         """Writes the files of a saved result."""
         self._run("result", f"--output-dir={text_of(folder)}")
 
+    def _cancel(self, futures: "list[Job]") -> None:
+        self._run("cancel")
+        if futures:
+            watch(self._command, [])
+            wait(futures)
+
     def _run(self, verb: str, *options: str) -> bytes:
         return self._command.run(verb, *options, self.id) if self.id else b""
 
 
 class Job(Future[bytes], Named):
     """A job, or a row of a sweep. Its result is its output. `args` of a row are its own words."""
+
+    _state: str  # These two are Future's.
+    _waiters: "list[Any]"
 
     def __init__(self, command: Command, submission: str, row: int, args: "list[str]") -> None:
         self._process = current()
@@ -51,17 +62,23 @@ class Job(Future[bytes], Named):
         self._command = command
         self._submission = submission
         self._row = row
+        self._callbacks: "list[Callable[[Job], object]]" = []  # These two are under the condition.
+        self._cancellers = 0
 
     @property
     def _condition(self) -> threading.Condition:
-        """Whatever uses a future takes this first. So here a forked process begins to follow one that it inherited."""
+        """Whatever uses a future takes this first. So here a forked process begins to follow one that it inherited.
+
+        `wait` comes here with other futures' conditions held, so none may be taken under the shared lock.
+        """
         if self._process is not current():
             with current().lock:
                 if self._process is not current():
                     self._own_condition = threading.Condition()
-                    self._process = current()
-                    if not self.done():
+                    self._waiters, self._callbacks, self._cancellers = [], [], 0  # Those were the parent's.
+                    if self._state == PENDING:
                         watch(self._command, [self])
+                    self._process = current()
         return self._own_condition
 
     @_condition.setter
@@ -69,14 +86,26 @@ class Job(Future[bytes], Named):
         self._own_condition = condition
 
     def add_done_callback(self, fn: "Callable[[Job], object]") -> None:
-        super().add_done_callback(lambda _: call_back(lambda: fn(self)))
+        with self._condition:
+            if not self.done():
+                self._callbacks.append(fn)
+                return
+        super().add_done_callback(lambda _: fn(self))
 
     def cancel(self) -> bool:
-        """Stops it even if it is running. Returns False if it had ended otherwise."""
-        if not self.done():
-            self._run("cancel")
-            watch(self._command, [])
-            wait([self])
+        """Stops it even if it is running, and runs its callbacks. Returns False if it had ended otherwise."""
+        with self._condition:
+            if self.done():
+                return self.cancelled()
+            self._cancellers += 1
+        try:
+            self._cancel([self])
+        finally:
+            with self._condition:
+                self._cancellers -= 1
+                callbacks = self._take_callbacks()
+            for callback in callbacks:
+                self.add_done_callback(callback)
         return self.cancelled()
 
     def running(self) -> bool:
@@ -103,6 +132,17 @@ class Job(Future[bytes], Named):
                 self.set_exception(outcome)
             elif not self.done() and super().cancel():
                 self.set_running_or_notify_cancel()
+        with self._condition:
+            callbacks = [] if self._cancellers else self._take_callbacks()
+        for callback in callbacks:
+            call_back(self._submission if self._row else "", partial(callback, self))
+
+    def _take_callbacks(self) -> "list[Callable[[Job], object]]":
+        """Those that are due. The caller holds the condition."""
+        if not self.done():
+            return []
+        callbacks, self._callbacks = self._callbacks, []
+        return callbacks
 
 
 class Sweep(list[Job], Named):
@@ -116,5 +156,5 @@ class Sweep(list[Job], Named):
             watch(command, self)
 
     def cancel(self) -> None:
-        """Cancels every row that has not ended. Their futures follow in a moment."""
-        self._run("cancel")
+        """Cancels every row that has not ended, and returns once their futures have."""
+        self._cancel([row for row in self if row._submission == self.id])

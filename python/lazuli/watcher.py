@@ -43,7 +43,8 @@ class Shared:
     def __init__(self) -> None:
         self.lock = threading.RLock()
         self.watchers: "dict[Command, Watcher]" = {}  # Each has a thread.
-        self.callbacks: "deque[Callable[[], object]]" = deque()  # A thread runs the first, unless there is none.
+        # By sweep, with "" for all single jobs. None is empty, and each has a thread that is running its first.
+        self.callbacks: "dict[str, deque[Callable[[], object]]]" = {}
 
 
 shared = Shared()
@@ -77,33 +78,33 @@ def watch(command: Command, jobs: Iterable[Followed]) -> None:
         watcher.has_news.set()
 
 
-def call_back(callback: Callable[[], object]) -> None:
-    """A watcher leaves it to another thread, for which Python waits as it exits."""
-    if not isinstance(threading.current_thread(), Watcher):
-        callback()
-        return
+def call_back(sweep: str, callback: Callable[[], object]) -> None:
+    """Leaves it to another thread, for which Python waits as it exits."""
     with shared.lock:
-        shared.callbacks.append(callback)
-        if len(shared.callbacks) > 1:
+        queue = shared.callbacks.setdefault(sweep, deque())
+        queue.append(callback)
+        if len(queue) > 1:
             return
     try:
-        threading.Thread(target=run_callbacks, name="lazuli-callbacks", daemon=False).start()
+        threading.Thread(target=run_callbacks, args=(sweep,), name="lazuli-callbacks", daemon=False).start()
     except RuntimeError:
-        run_callbacks()
+        run_callbacks(sweep)
 
 
-def run_callbacks() -> None:
+def run_callbacks(sweep: str) -> None:
     own = shared
+    queue = own.callbacks[sweep]
     while True:
         try:
-            own.callbacks[0]()
+            queue[0]()
         except BaseException:
             logging.getLogger("concurrent.futures").exception("exception calling a job's callback")
         if own is not shared:  # The callback has forked.
             return
         with own.lock:
-            own.callbacks.popleft()
-            if not own.callbacks:
+            queue.popleft()
+            if not queue:
+                del own.callbacks[sweep]
                 return
 
 

@@ -8,6 +8,7 @@
 //     {"id", "gone": MESSAGE}         nothing of that id will ever come, as when it has been deleted
 //
 // It ends with its input, or when the store cannot be asked.
+#include <functional>
 #include <iostream>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -45,6 +46,18 @@ class Wanted {
     if (is_whole_wanted_ && store::is_finished(status.state())) give_whole(client, status);
   }
 
+  // While the store is not certain of a sweep, it refuses its status, but gives its rows to a follower.
+  void give_ended(store::Client& client) {
+    store::JobStatus status;
+    try {
+      status = client.status(id_);
+    } catch (const store::StoreError& error) {
+      if (!may_pass(error)) throw;
+      return give_rows_while(client, [] { return true; });
+    }
+    give_ended(client, status);
+  }
+
  private:
   void send_output(uint32_t row, std::string_view bytes) const {
     if (bytes.empty()) return;
@@ -80,6 +93,11 @@ class Wanted {
     const uint32_t ended = status.rows().saved() + status.rows().failed() + status.rows().cancelled();
     const bool asks_for_all = store::is_finished(status.state()) || ended < last_ended_;
     if (ended < std::exchange(last_ended_, ended)) ended_others_ = 0;
+    give_rows_while(client, [&] { return asks_for_all || ended_others_ < ended; });
+    ended_others_ = std::max<size_t>(ended_others_, ended);
+  }
+
+  void give_rows_while(store::Client& client, const std::function<bool()>& needs_more) {
     const auto give = [&](const store::JobStatus& row, std::string_view output, const store::Files&) {
       if (!store::is_finished(row.state())) return;
       const uint32_t number = store::row_number(Hash::from_bytes(row.id()));
@@ -87,7 +105,7 @@ class Wanted {
       send_outcome(number, row);
       ended_others_ += rows_.erase(number);
     };
-    for (uint32_t last = 0; asks_for_all || ended_others_ < ended;) {
+    for (uint32_t last = 0; needs_more();) {
       std::vector<uint32_t> numbers;
       for (auto next = rows_.upper_bound(last);
            next != rows_.end() && numbers.size() < store::kMostRowsInReply;)
@@ -95,7 +113,6 @@ class Wanted {
       if (numbers.empty()) break;
       last = numbers.at(client.some_rows(id_, numbers, give) - 1);
     }
-    ended_others_ = std::max<size_t>(ended_others_, ended);
   }
 
   Hash id_;
@@ -123,7 +140,11 @@ void give_ended(store::Client& client, std::map<Hash, Wanted>& wanted) {
   for (auto& [id, one] : wanted) {
     try {
       const auto listed = unfinished.find(id);
-      one.give_ended(client, listed != unfinished.end() ? listed->second : client.status(id));
+      if (listed == unfinished.end()) {
+        one.give_ended(client);
+      } else {
+        one.give_ended(client, listed->second);
+      }
     } catch (const store::StoreError& error) {
       if (may_pass(error)) continue;
       if (error.exit_code() != kFailed) throw;

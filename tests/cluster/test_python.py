@@ -10,12 +10,15 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 from pathlib import Path
 from textwrap import dedent
 
 import pytest
 from client_faults import Machine
 from harness import EXAMPLES, LAZULI, REPOSITORY, children_of, wait_for
+from known_bugs import known_bug
+from test_store_disks import kill_and_wait
 from test_sweeps import ROWS, echo
 
 
@@ -259,3 +262,73 @@ def test_no_future_fails_because_python_exits(client, cluster, program):
         rows.hold()
         atexit.register(lambda: (lazuli.command.end_commands(), time.sleep(2), print(row.done()), rows.cancel()))"""
     assert in_python(client, cluster, script, program(ROWS)) == "False\n"
+
+
+def test_rows_and_words_arrive_though_standard_input_and_output_are_closed(client, cluster, program):
+    source = program("import System.Environment\nmain = getArgs >>= print . map length >> getContents >>= putStr\n")
+    script = """
+        os.close(0)
+        rows = lab.map(sys.argv[1], ["a", "bb"], stdin=b"xxxxx\\nxxxxxx\\n", time_limit=60)
+        assert [row.result(60) for row in rows] == [b"[1]\\nxxxxx\\nxxxxxx\\n", b"[2]\\nxxxxx\\nxxxxxx\\n"]
+        os.close(1)
+        assert lab.submit(sys.argv[1], ["x" * 50000], stdin=b"in", time_limit=60).result(60) == b"[50000]\\nin" """
+    in_python(client, cluster, script, source)
+
+
+@pytest.mark.parametrize("kind", [
+    "sweep", pytest.param("job", marks=known_bug("a single job's future waits for the third replica"))])
+def test_futures_end_while_one_replica_is_away_and_another_has_restarted(client, make_cluster, program, kind):
+    cluster = make_cluster(1)
+    lab, source = client.Cluster(cluster.folder), program(ROWS)
+    kill_and_wait(cluster, "replica2")
+    cluster.pause("node0")
+    futures = lab.map(source, [1, 2], ["c"]) if kind == "sweep" else [lab.submit(source, ["c", 1])]
+    kill_and_wait(cluster, "replica0")
+    cluster.restart("replica0")
+    cluster.resume("node0")
+    assert not client.wait(futures, 90 if kind == "sweep" else 8).not_done
+    assert futures[0].result().decode() == echo(1)
+
+
+def test_a_forked_process_adopts_a_future_without_its_callbacks_or_a_second_lock(client, cluster, program):
+    script = """
+        import threading
+        job = lab.submit(sys.argv[1], ["c", "endless"], time_limit=100)
+        job.hold()
+        job.add_done_callback(lambda _: print("parent's", flush=True))
+        if (child := os.fork()) == 0:
+            class Checked(threading.Condition):
+                def __enter__(self):
+                    assert self is not vars(job)["_own_condition"] or not lazuli.watcher.current().lock._is_owned()
+                    return super().__enter__()
+            threading.Condition = Checked
+            job.add_done_callback(lambda _: print("child's", flush=True))
+            assert job.cancel()
+            sys.exit()
+        assert os.waitpid(child, 0)[1] == 0
+        called = threading.Event()
+        job.add_done_callback(lambda _: called.set())
+        assert called.wait(60)"""
+    assert sorted(in_python(client, cluster, script, program(ROWS)).split()) == ["child's", "parent's"]
+
+
+def test_cancel_returns_once_futures_have_ended_and_a_jobs_callbacks_have_run(client, cluster, program):
+    lab, threads = client.Cluster(cluster.folder), []
+    job = lab.submit(program(ROWS), ["c", "endless"], time_limit=100)
+    job.add_done_callback(lambda _: threads.append(threading.current_thread()))
+    assert job.cancel() and threads == [threading.current_thread()]
+    rows = lab.map(program(ROWS), ["endless"] * 2, ["c"], time_limit=100)
+    rows.cancel()
+    assert all(row.cancelled() for row in rows)
+    rows.delete()
+
+
+def test_a_callback_that_blocks_does_not_stop_those_of_another_sweep(client, cluster, program):
+    lab, began, freed = client.Cluster(cluster.folder), threading.Event(), threading.Event()
+    first, second = (lab.map(program(ROWS), ["endless"], ["c"], time_limit=100) for _ in range(2))
+    first[0].add_done_callback(lambda _: (began.set(), freed.wait(90)))
+    second[0].add_done_callback(lambda _: freed.set())
+    first.cancel()
+    assert began.wait(60)
+    second.cancel()
+    assert freed.wait(60)
