@@ -138,6 +138,7 @@ class Places {
     }
     const Entity* const head = spine.head->constructor;
     has_unsettled_constructor |= is_at_open && has_several_kinds(head) && !has_type_of_one_kind(type);
+    has_unfilled_open_place |= is_at_open && lacks_open_argument(spine);
     for (size_t i = 0; i < spine.arguments.size(); ++i) {
       // A promoted constructor's own kind settles those of its arguments.
       walk(spine.arguments[i],
@@ -149,8 +150,19 @@ class Places {
 
   absl::btree_map<size_t, Uses> variables;
   bool has_unsettled_constructor = false;
+  bool has_unfilled_open_place = false;
 
  private:
+  // As a bare Proxy does, which therefore has several kinds.
+  static bool lacks_open_argument(const Spine& spine) {
+    const Entity* const head = spine.head->constructor;
+    if (head == nullptr || is_promoted(head) || head->declaration == nullptr) return false;
+    for (size_t i = spine.arguments.size(); i < head->declaration->parameters.size(); ++i) {
+      if (is_open(*spine.head, i)) return true;
+    }
+    return false;
+  }
+
   // As in '[Int]. A constructor with several parameters may still have several kinds.
   static bool has_type_of_one_kind(Type* type) {
     const Spine spine = spine_of(type);
@@ -267,7 +279,7 @@ KindGuard::Fit KindGuard::fit(Type* whole, std::span<Type* const> variables) con
   for (const auto& [index, is_loose] : repeated_) {
     Places matched;
     matched.walk(variables[index], is_loose);
-    if (matched.has_unsettled_constructor) result = Fit::Doubtful;
+    if (matched.has_unsettled_constructor || matched.has_unfilled_open_place) result = Fit::Doubtful;
   }
   for (const auto& [index, needed] : needs_) {
     Type* const type = follow(variables[index]);

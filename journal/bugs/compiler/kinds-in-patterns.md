@@ -23,3 +23,5 @@ The rule knows only shapes and lone names, so it has gaps, none of which a test 
 - A kind is also known from a place in one of the library's types, and from a family's written result.
 
 One more gap is accepted for `instance C (t m)` under `DataKinds`: a variable whose kind has arrows is taken to have no promoted kind in it.
+
+**Third version** (tlast-2, found by the tester of the last fixes, a model). `Same a a` matched a bare `Proxy` at two kinds. A variable that stands twice is now also doubtful at a constructor that lacks an argument of open kind. That refuses the same program at one kind too. The last three cases of `choices.txt` test it.
