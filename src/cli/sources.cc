@@ -38,8 +38,10 @@ store::Program to_program(std::vector<syntax::ModuleFile> modules) {
 std::string folder_of(const std::filesystem::path& path, const PushedFiles& files) {
   std::filesystem::path folder = absolute(path);
   if (!files.is_folder) {
-    for (auto parts = std::ranges::count(files.modules.sources(0).module(), '.'); parts >= 0; --parts)
+    for (auto parts = std::ranges::count(files.modules.sources(0).module(), '.'); parts >= 0; --parts) {
+      if (folder.filename() == "." || folder.filename() == "..") folder = canonical(folder);
       folder = folder.parent_path();
+    }
   }
   return Hash::of(canonical(folder).native()).hex();
 }

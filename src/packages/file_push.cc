@@ -130,6 +130,13 @@ FilePush complete_push(Catalogue& catalogue, const File& file, const CabalFile& 
   if (const std::string seal = seal_of(catalogue.user(), push.cabal); !seal.empty()) {
     const bool is_sealed = before != nullptr && seal_of(before->owner(), before->cabal()) == seal;
     push.follows.push_back(version_of(seal, is_sealed ? before->number() : 0));
+    // A file that goes to another plain folder's package follows its own folder's seal too. From that the
+    // store sees that the package is a guess, and checks it.
+    const std::string own_seal = seal_of(catalogue.user(), cabal);
+    if (push.cabal.name().empty() && !own_seal.empty() && own_seal != seal) {
+      const Manifest* own = catalogue.push_of(own_seal);
+      push.follows.push_back(version_of(own_seal, own != nullptr ? own->number() : 0));
+    }
   }
   const auto place = std::ranges::find(push.modules, file.module, &Module::name);
   (place == push.modules.end() ? push.modules.emplace_back() : *place) = version_of(file.module, 0);

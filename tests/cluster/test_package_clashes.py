@@ -668,6 +668,28 @@ def test_a_file_is_not_given_to_another_plain_folder_that_has_its_name(cluster, 
     assert "is stale" in cluster.fails(1, "eval", printing("Gardener"))
 
 
+def test_a_file_is_not_given_to_another_plain_folder_if_its_own_has_no_seal(cluster, plain, printing, program):
+    first = plain("one", Joiner="Chisel", Chisel=1)
+    plain("other", Sculptor="Chisel", Chisel=2)
+    moved = first.rename(first.with_name("moved"))
+    assert "push its folder" in cluster.fails(1, "push", program(module_text("Chisel", 11), moved / "Chisel.hs"))
+    assert cluster.ok("eval", printing("Sculptor")) == "[2]\n"
+
+
+@pytest.mark.parametrize("top, detour", [("Dot", "."), ("Dots", "Inner/..")])
+def test_a_file_finds_its_plain_folder_however_its_path_is_spelt(cluster, printing, program, top, detour):
+    def write(folder, value):
+        program("", f"{folder}/{top}/Inner/notes")
+        program(module_text(top + folder, f"{top}.Util"), f"{folder}/{top}{folder}.hs")
+        return program(module_text(f"{top}.Util", value), f"{folder}/{top}/Util.hs").parent
+    cluster.ok("push", write("U", 1).parent)
+    cluster.ok("push", write("V", 2).parent)
+    assert "push its folder" in cluster.fails(1, "push", f"{write('U', 11)}/{detour}/Util.hs")
+    assert cluster.ok("eval", printing(f"{top}V")) == "[2]\n"
+    cluster.ok("push", f"{write('V', 3)}/{detour}/Util.hs")
+    assert cluster.ok("eval", printing(f"{top}V")) == "[3]\n"
+
+
 def test_an_importer_follows_a_plain_folder_that_has_renamed_another_module(cluster, plain, printing):
     plain("lib", Spade=1, Rake=0)
     plain("user", Digger="Spade")

@@ -115,6 +115,14 @@ void add_published(Reply& reply, const ModuleRecord& module) {
   if (!is_seal(module.version().module())) *reply.add_modules() = module.version();
 }
 
+// Whether a file's push found its package only by the module's name: the package has no seal, or the file's
+// folder has another. `last` is the name of the push's last record.
+bool is_package_guessed(const std::string& last, const ModuleService::Lock& follows) {
+  return std::ranges::any_of(follows, [&](const ModuleVersion& followed) {
+    return !is_seal(last) || (is_seal(followed.module()) && followed.module() != last);
+  });
+}
+
 // The compiler checks what the first source leads to.
 Program with_importer_of_all(const Program& program, const Push& package) {
   Program whole;
@@ -215,8 +223,7 @@ bool PushService::is_overtaken(const ModuleService::Lock& follows) {
   });
 }
 
-// For a plain folder with no seal. A file that two such pushes have could be meant for either, and the newest
-// would get it.
+// A file that two plain folders have could be meant for either, and the newest would get it.
 void PushService::require_one_package(const ModuleRecord& file) {
   ModuleRecords& records = modules_.records();
   const std::string& name = file.version().module();
@@ -241,14 +248,13 @@ Task<Reply> PushService::reserve(const std::vector<ModuleRecord>& modules,
   co_await modules_.catch_up();
   const uint64_t floor = co_await version_floor(ledger_, quorum_);
   if (is_overtaken(follows)) co_return Reply();
+  const bool is_guess = is_package_guessed(modules.back().version().module(), follows);
   std::vector<uint64_t> lowest;
   std::vector<ModuleRecord> unchanged;
   for (const ModuleRecord& module : modules) {
     const std::string& name = module.version().module();
     const ModuleRecord newest = modules_.records().newest(name).value_or(ModuleRecord());
-    if (!follows.empty() && !is_seal(modules.back().version().module()) &&
-        newest.version().hash() != module.version().hash())
-      require_one_package(module);
+    if (is_guess && newest.version().hash() != module.version().hash()) require_one_package(module);
     lowest.push_back(std::max(newest.version().version(), floor) + 1);
     // Pushing the newest version again makes no new one, unless an earlier push may yet land above it.
     if (content_of(newest) == content_of(module) &&
