@@ -34,7 +34,9 @@ void Dispatcher::tell_of_freed_nodes(Job& job) {
   if (request.update_root().freed_nodes_size() > 0) rpc_.notify(root.node, request);
 }
 
-// It is as if the job were held, and released at once.
+// It is as if the job were held, and released at once, but its limits start again. The store cannot tell how
+// much work is lost: even a new snapshot lacks the calls of kernels that are under way. An endless row still
+// fails, since its turns double until one reaches the limit.
 Task<> Dispatcher::end_turn(JobPointer job) {
   while (job->tending && !job->ended) co_await rpc_.executor().sleep(kLeastRestartInterval);
   co_await await_last_snapshot(job->id);
@@ -42,6 +44,8 @@ Task<> Dispatcher::end_turn(JobPointer job) {
   Lease lease = job->root->renewed_lease();
   lease.set_has_made_way(true);
   lease.set_turns(lease.turns() + 1);
+  lease.set_cpu_seconds(cpu_seconds_of_all_runs(lease));
+  lease.clear_spent();
   take_back(*job, std::move(lease));
 }
 

@@ -106,6 +106,32 @@ TEST_F(Sweeps, EndThoughAllTheirRowsOutlastTheirFirstTurns) {
   EXPECT_EQ(world.status(id).state(), SAVED);
 }
 
+TEST_F(Sweeps, CountNoEndedTurnAgainstARowsCpuLimit) {
+  sweep = {.rows = 24, .run_ms = 20'000, .common = {.limit_cpu_seconds = 20.3}};
+  const Hash id = submit();
+  world.network.run_for(4min);
+  const JobStatus status = world.status(id);
+  EXPECT_EQ(status.rows().saved(), 24);
+  EXPECT_GT(starts(), 24);
+  EXPECT_GT(cpu_seconds_of_all_runs(status.stats()), 24 * 20 + 1);
+}
+
+TEST_F(Sweeps, CountNoEndedTurnAgainstARowsTimeLimit) {
+  sweep = {.rows = 24, .run_ms = 20'000, .common = {.limit_seconds = 20.5}};
+  const Hash id = submit();
+  world.network.run_for(4min);
+  EXPECT_EQ(world.status(id).rows().saved(), 24);
+  EXPECT_GT(starts(), 24);
+}
+
+TEST_F(Sweeps, FailEndlessRowsAtTheirLimitThoughTheyTakeTurns) {
+  sweep = {.rows = 24, .run_ms = ToySweep::kEndless, .common = {.limit_cpu_seconds = 30}};
+  const Hash id = submit();
+  world.network.run_for(8min);
+  EXPECT_EQ(world.status(id).rows().failed(), 24);
+  EXPECT_GT(starts(), 24);
+}
+
 TEST_F(Sweeps, ApplyLimitsToEachRow) {
   sweep.common.limit_seconds = 0.3;
   sweep.other_run_ms = {{2, ToySweep::kEndless}, {600, ToySweep::kEndless}};
