@@ -21,6 +21,7 @@ main = do
       path moves (level, state)
         | state < 0 = stir maxBound level == 0
         | otherwise = level == size || even state && parAny (path moves) [(level + 1, move state) | move <- moves]
+      descent level = parAny (\deeper -> if deeper then stir 2000 level `pseq` descent (level + 1) else level == size && stir 200000 level /= 0) [True, False]
       solvable problem = isJust (minimise (\node -> stir size (problem + node) `mod` 10) (> 0) (const [1, 2]) 0)
       fold 0 = 0
       fold i = let rest = fold (i - 1); own = stir 20000 i in rest `par` own `pseq` own + rest
@@ -30,6 +31,7 @@ main = do
     "last" -> print (path [(+ 1), (+ 2)] (0, 0 :: Int))
     "first" -> print (path [(+ 2), (+ 1)] (0, 0))
     "beside endless" -> print (path [(+ 2), const (-1)] (0, 0))
+    "descent" -> print (descent 0)
     "minimise" -> print (parAny solvable [10, 20])
     "portfolio" -> print (parAny (\seed -> stir (if seed == 10 then size else maxBound) seed /= 0) [1 .. 10])
     "fold" -> print (fold size)

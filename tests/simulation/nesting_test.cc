@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "policy/referee.h"
+#include "simulation/known_bug.h"
 #include "simulation/trial.h"
 
 namespace lazuli::simulation {
@@ -22,6 +23,14 @@ TEST(Nesting, ARecursionThroughParAnyAllocatesInProportionToItsDepth) {
     };
     EXPECT_LT(allocated(4000), 6 * allocated(1000)) << kind;
   }
+}
+
+// Each level may go deeper, which never ends, or stop, which is true at one depth only.
+TEST(Nesting, ADeepWinnerIsNotStarvedByTheRecursionBesideIt) {
+  const Duration shallow = Trial(nested("descent", 1), 1, 1ms).finish();
+  Trial trial(nested("descent", 100), 1, 1ms);
+  const bool is_answered = trial.run_until_answered(trial.network().now() + 3 * shallow);
+  KNOWN_BUG(EXPECT_TRUE(is_answered), "is_answered");
 }
 
 TEST(Nesting, APortfolioOnSeveralNodesTakesLittleLongerThanOnOneThread) {
