@@ -148,7 +148,8 @@ void Race::describe(wire::Tally& tally) const {
   // The job pays for one of the two.
   if (pace_->cpu_seconds() > store::cpu_seconds_of_run(stats))
     more["processor_seconds"] = pace_->cpu_seconds();
-  store::keep_finds(finds_, stats);
+  // Not the copy's search: `main` may drive other searches there, so their counts do not compare.
+  store::keep_later_find(finds_, stats);
   if (tally_of_winner_) adopt(*tally_of_winner_, tally);
 }
 

@@ -202,9 +202,15 @@ NodeLink::Impl::RootPointer NodeLink::Impl::running(const Hash& job) const {
   return found == roots_.end() || found->second->saving ? nullptr : found->second;
 }
 
+// Which searches `main` drives depends on scheduling, so an earlier run may only seem to be ahead. Its record
+// gives way to an open search once this run has used twice the processor time of the earlier ones.
 void NodeLink::Impl::take_stats(Root& root, const Stats& stats) {
   const Stats before = std::exchange(root.stats, stats);
-  keep_finds(before, root.stats);
+  const bool is_searching = stats.has_search() && stats.search().driver() != SearchSoFar::ATTEMPT;
+  if (is_searching && cpu_seconds_of_run(stats) >= 2 * cpu_seconds_of_all_runs(root.earlier))
+    keep_later_find(before, root.stats);
+  else
+    keep_finds(before, root.stats);
   if (root.source == Source::kListed) root.source = Source::kChosen;
 }
 

@@ -49,6 +49,7 @@ main = do
     "slow text" -> print (find show 1 small, find slow 3000000 101)
     "no text" -> print (find show 1 small, find (error "no text") 1 101)
     "later" -> print (search (stir 100) 9 small) >> print (endless 100 100000)
+    "series" -> print (parMap rdeepseq id (stir 100000 small : map (search (stir 20000) 3) [1, 2, 3])) >> print (endless 100 100000)
     "after losing" -> do
       print (sum (foldl' (\states _ -> let next = exchange states in sum next `pseq` next) [1 .. 16] [1 .. 100 :: Int]))
       print (find (("seed " ++) . show) small 7)

@@ -179,6 +179,21 @@ TEST(Race, TheCopysFindIsTheJobs) {
   EXPECT_EQ(cluster.stats().found(), "seed 7");
 }
 
+// In the copy, `main` drives the first three searches, whose costs are lower. In the run, sparks drive some.
+TEST(Race, TheCopysFindsHideNoLaterSearch) {
+  const Program program = Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/Finds.hs", {"series"});
+  SlowCluster cluster(program);
+  bool has_shown_last = false;
+  for (int step = 0; step < 20; ++step) {
+    cluster.run_for(100ms);
+    const bool shows_last = cluster.stats().search().best_cost() >= 100'000;
+    EXPECT_TRUE(shows_last || !has_shown_last) << step;
+    has_shown_last |= shows_last;
+  }
+  EXPECT_TRUE(has_shown_last);
+  EXPECT_EQ(cluster.count("races"), 1);
+}
+
 TEST(Race, TheCopyReadsTheJobsInput) {
   Program program = losing("input", 100);
   program.input = std::string(3000, 'x');

@@ -52,6 +52,25 @@ TEST_F(StoppedJob, AResultThatWasBeingSavedBeatsTheCancellation) {
   EXPECT_TRUE(world.result(job) == printed);
 }
 
+TEST_F(StoppedJob, FindsOfAnEarlierRunHideAnOpenSearchOnlyForAWhile) {
+  const auto shown_after = [&](int64_t cost, double cpu_seconds) {
+    Stats stats;
+    stats.set_cpu_seconds(cpu_seconds);
+    stats.mutable_search()->set_best_cost(cost);
+    stats.mutable_search()->set_driver(SearchSoFar::MAIN);
+    link().report(job, stats, {});
+    pass(5s);
+    return world.status(job).stats().search().best_cost();
+  };
+  EXPECT_EQ(shown_after(50, 1), 50);
+  lose_node();
+  world.start_node(0);
+  world.root_of(job);
+  pass(5s);
+  EXPECT_EQ(shown_after(900, 0), 50);
+  EXPECT_EQ(shown_after(900, 1000), 900);
+}
+
 TEST_F(StoppedJob, WithoutARootItKeepsTheOutputOfItsSnapshot) {
   print(kChunkBytes + 7);
   take_snapshot();
