@@ -41,7 +41,9 @@ open path mode = nextNumber >>= \number -> case fileNumber (packPath path) of
     -- The surrogate stands for the mark's byte, which would end the command.
     escape '\xdcff' rest = '\0' : '\1' : rest
     escape '\0' rest = '\0' : '\0' : rest
-    escape c rest = c : rest
+    escape c rest
+      | isSurrogate c && (c < '\xdc80' || c > '\xdcff') = error "invalid character: a path has a surrogate that stands for no byte"
+      | otherwise = c : rest
 
 close :: File -> IO ()
 close (File name _) = command 'c' name mark

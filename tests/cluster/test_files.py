@@ -139,6 +139,8 @@ def test_a_path_may_have_any_bytes(cluster, program, verb, tmp_path):
     assert (tmp_path / "out" / names[0]).read_text() == '"caf\\56553"'
     nul = program('main = writeFile "a\\0\\1" ""\n')
     assert "not the name of a file" in cluster.fails(1, verb, "--output-dir", tmp_path / "out", nul)
+    lone = program('main = writeFile "a\\xd800" ""\n')
+    assert "stands for no byte" in cluster.fails(1, verb, "--output-dir", tmp_path / "out", lone)
 
 
 @pytest.mark.parametrize("handle", ["pure stdin", 'openFile "text" ReadMode'])

@@ -11,4 +11,4 @@ Setting the mode that the handle already has is accepted.
 
 **Test.** `test_an_encoding_cannot_change_under_contents_that_are_taken`.
 
-**Cost.** A program that changes the encoding late now fails, even if its text is ASCII.
+**Cost.** A program that changes the encoding late now fails, even if its text is ASCII, has been read to its end, or was taken as a `ByteString`: a handle does not record how it was emptied.
