@@ -88,9 +88,9 @@ void result(store::Client& client, const Hash& job, const Query& query) {
   if (query.follows) return follow_result_lines(client, job);
   if (query.wait) client.wait(job);
   if (query.lists_files) return list_files(client.saved(job).written(), query.json);
-  if (query.json) return print_result_lines(client, job, query.output_dir);
+  if (query.json) return print_result_lines(client, job, {query.output_dir, query.wait});
   const auto show = printer_for(client, job, query);
-  if (!query.file) return print_result(client, job, query.output_dir, show);
+  if (!query.file) return print_result(client, job, {query.output_dir, query.wait}, show);
   client.file(job, client.saved(job).written(), std::filesystem::path(*query.file).lexically_normal(), show);
 }
 

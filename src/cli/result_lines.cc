@@ -8,6 +8,7 @@
 #include "cli/format.h"
 #include "cli/output_folder.h"
 #include "cli/streams.h"
+#include "store/encoding.h"
 #include "store/row_ids.h"
 #include "store/spool.h"
 #include "syntax/characters.h"
@@ -83,21 +84,40 @@ void write_and_print(const std::string& output_dir, const std::function<void(Out
   if (failure) std::rethrow_exception(failure);
 }
 
-// `take` adds each row to `text`, which is then printed. Files come afterwards, since the client does one
-// thing at a time.
-void give_rows(store::Client& client, const Hash& sweep, const std::string& output_dir,
-               const std::function<void(const store::JobStatus&, std::string_view)>& take, store::Spool& text,
-               const store::Client::Sink& print) {
+struct SweepText {
+  store::Spool text;
   std::vector<std::pair<Hash, store::Files>> writers;
-  client.rows(sweep, [&](const store::JobStatus& row, std::string_view output, const store::Files& files) {
-    take(row, output);
-    if (!output_dir.empty() && !files.list().empty()) writers.emplace_back(Hash::from_bytes(row.id()), files);
-  });
+  RowTally tally;
+  std::optional<store::JobStatus> first_unsaved;
+  bool has_unfinished = false;
+};
+
+// Reading a row whose result is lost starts it again. So this reads every row before it gives up or waits.
+std::unique_ptr<SweepText> read_rows(store::Client& client, const Hash& sweep, const Reading& reading,
+                                     bool as_lines) {
+  while (true) {
+    auto read = std::make_unique<SweepText>();
+    client.rows(sweep, [&](const store::JobStatus& row, std::string_view output, const store::Files& files) {
+      as_lines ? read->text.append(line_of(row, output)) : read->text.append(output);
+      read->tally.add(row);
+      if (row.state() != store::SAVED && !read->first_unsaved) read->first_unsaved = row;
+      read->has_unfinished = read->has_unfinished || !store::is_finished(row.state());
+      if (!reading.output_dir.empty() && !files.list().empty())
+        read->writers.emplace_back(Hash::from_bytes(row.id()), files);
+    });
+    if (!read->has_unfinished || !reading.waits) return read;
+    client.wait(sweep);
+  }
+}
+
+// Files come after the rows have been read, since the client does one thing at a time.
+void give_rows(store::Client& client, SweepText& read, const std::string& output_dir,
+               const store::Client::Sink& print) {
   const auto fetch = [&](OutputFolder& folder) {
-    for (const auto& [row, files] : writers)
+    for (const auto& [row, files] : read.writers)
       folder.fetch(client, row, files, std::to_string(store::row_number(row)));
   };
-  write_and_print(output_dir, fetch, [&](const store::Client::Sink& sink) { text.replay(sink); }, print);
+  write_and_print(output_dir, fetch, [&](const store::Client::Sink& sink) { read.text.replay(sink); }, print);
 }
 
 }  // namespace
@@ -109,16 +129,15 @@ Json outcome_json(const store::JobStatus& status) {
           {"error", text_or_null(status.error())}};
 }
 
-void print_result(store::Client& client, const Hash& job, const std::string& output_dir,
+void print_result(store::Client& client, const Hash& job, const Reading& reading,
                   const store::Client::Sink& print) {
+  const std::string& output_dir = reading.output_dir;
   if (store::is_sweep(job)) {
-    store::require_saved(client.status(job));
-    store::Spool outputs;
-    const auto add = [&](const store::JobStatus& row, std::string_view output) {
-      store::require_saved(row);
-      outputs.append(output);
-    };
-    return give_rows(client, job, output_dir, add, outputs, print);
+    const store::JobStatus status = client.status(job);
+    if (!reading.waits || store::is_finished(status.state())) store::require_saved(status);
+    const auto read = read_rows(client, job, reading, /*as_lines=*/false);
+    if (read->first_unsaved) store::require_saved(*read->first_unsaved);
+    return give_rows(client, *read, output_dir, print);
   }
   const store::Manifest saved = client.saved(job);
   write_and_print(
@@ -128,16 +147,12 @@ void print_result(store::Client& client, const Hash& job, const std::string& out
     tell("The job also wrote {} file{}: see --files and --output-dir.\n", files, files == 1 ? "" : "s");
 }
 
-void print_result_lines(store::Client& client, const Hash& job, const std::string& output_dir) {
-  store::Spool lines;
-  RowTally tally;
-  const auto add = [&](const store::JobStatus& row, std::string_view output) {
-    lines.append(line_of(row, output));
-    tally.add(row);
-  };
+void print_result_lines(store::Client& client, const Hash& job, const Reading& reading) {
+  const std::string& output_dir = reading.output_dir;
   if (store::is_sweep(job)) {
-    give_rows(client, job, output_dir, add, lines, print);
-    return tally.require_saved();
+    const auto read = read_rows(client, job, reading, /*as_lines=*/true);
+    give_rows(client, *read, output_dir, print);
+    return read->tally.require_saved();
   }
   store::JobStatus status = client.status(job);
   // A row shows its own words, as among the others.
@@ -146,10 +161,9 @@ void print_result_lines(store::Client& client, const Hash& job, const std::strin
   std::string output;
   const store::Manifest saved = status.state() == store::SAVED ? client.saved(job) : store::Manifest();
   client.result(job, saved, [&](std::string_view bytes) { output += bytes; });
-  add(status, output);
   write_and_print(
       output_dir, [&](OutputFolder& folder) { folder.fetch(client, job, saved.written()); },
-      [&](const store::Client::Sink& sink) { lines.replay(sink); }, print);
+      [&](const store::Client::Sink& sink) { sink(line_of(status, output)); }, print);
   store::require_saved(status);
 }
 

@@ -9,12 +9,16 @@ namespace lazuli::cli {
 // A line's `args`, `state`, `failure_kind` and `error`.
 Json outcome_json(const store::JobStatus& status);
 
-// The files go to `output_dir` unless that is empty. If they cannot, the rest is still printed.
-void print_result(store::Client& client, const Hash& job, const std::string& output_dir,
+struct Reading {
+  std::string output_dir;  // For the files, unless it is empty. If they cannot go there, the rest is printed.
+  bool waits = false;      // For rows that turn out to have lost their results, and run again.
+};
+
+void print_result(store::Client& client, const Hash& job, const Reading& reading,
                   const store::Client::Sink& print);
 // Prints every line or none. Then it throws ExitError if any is not of a saved result. Each row's files go to
 // a folder with its number.
-void print_result_lines(store::Client& client, const Hash& job, const std::string& output_dir);
+void print_result_lines(store::Client& client, const Hash& job, const Reading& reading);
 // Prints each row's line once it has ended. Then it throws likewise.
 void follow_result_lines(store::Client& client, const Hash& job);
 

@@ -125,10 +125,10 @@ void run(const RunOptions& options, const Arguments& arguments) {
   }
   try {
     if (status.has_rows()) {
-      print_result_lines(client, job, options.output_dir);
+      print_result_lines(client, job, {options.output_dir, /*waits=*/true});
     } else {
       store::require_saved(status);
-      print_result(client, job, options.output_dir, print);
+      print_result(client, job, {options.output_dir, /*waits=*/true}, print);
     }
   } catch (const store::StoreError& error) {
     rethrow_after_submitting(error, job, client.receipt().repeat_key);

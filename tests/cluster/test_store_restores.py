@@ -33,6 +33,37 @@ def test_a_result_that_the_backups_lack_a_part_of_is_made_again(replicas, progra
     assert "lost a part of its result" in replicas.ok("log", job)
 
 
+def lose_chunks(replicas, condition):
+    replicas.settle()
+    replicas.stop(*ALL)
+    for number in ALL:
+        sql(replicas.file(number), f"DELETE FROM records WHERE substr(key, 1, 1) = x'43' AND {condition}")
+    replicas.up(*ALL)
+
+
+@pytest.mark.parametrize("options", [[], ["--json"]])
+def test_one_call_waits_for_all_rows_that_have_lost_their_results(replicas, program, options):
+    counts = range(50_000, 50_005)
+    rows = program("".join(f"{count}\n" for count in counts), "rows")
+    sweep = replicas.submit("--time-limit=60", "--each", rows, program(LINES))
+    whole = replicas.ok("result", "--wait", *options, sweep)
+    lose_chunks(replicas, "length(value) > 1000")
+    assert replicas.ok("result", "--wait", *options, sweep) == whole
+    assert "lost a part of its result" in replicas.ok("log", f"{sweep}:5")
+    assert replicas.status(sweep)["result_bytes"] == sum(len(lines(count)) for count in counts)
+
+
+def test_a_repeat_mends_a_sweep_that_has_lost_its_list_of_rows(replicas, program):
+    words = ["--id=lost", "--time-limit=60", "--each", program("1\n2\n3\n", "rows"), program(LINES)]
+    replicas.stop("node")
+    sweep = replicas.submit(*words)
+    lose_chunks(replicas, "true")
+    replicas.node()
+    assert "3 of its 3 rows failed" in replicas.fails(1, "result", "--wait", sweep)
+    assert replicas.submit(*words) == sweep
+    assert replicas.ok("result", "--wait", sweep) == lines(1) + lines(2) + lines(3)
+
+
 def test_results_outlive_two_disks_and_a_kill_of_their_node(replicas, program):
     replicas.save("old")
     replicas.settle()

@@ -15,6 +15,12 @@ std::vector<std::string> keys_of(const Manifest& manifest, const Hash& folder) {
   return {keys.begin(), keys.end()};
 }
 
+bool is_for_lost_parts(const Outcome& outcome) {
+  return outcome.kind() == Outcome::CLUSTER_FAILURE &&
+         (outcome.error().find(kLostInputMessage) != std::string::npos ||
+          outcome.error().find(kLostProgramMessage) != std::string::npos);
+}
+
 }  // namespace
 
 Task<bool> has_lost_chunks(Quorum& quorum, const Manifest& manifest) {
@@ -50,9 +56,23 @@ Task<Mended> mend_chunks(Quorum& quorum, const Manifest& manifest, Hash folder, 
 }
 
 bool has_failed_for_lost_parts(const JobView& seen) {
-  return seen.outcome && seen.outcome->kind() == Outcome::CLUSTER_FAILURE &&
-         (seen.outcome->error().find(kLostInputMessage) != std::string::npos ||
-          seen.outcome->error().find(kLostProgramMessage) != std::string::npos);
+  return seen.outcome && is_for_lost_parts(*seen.outcome);
+}
+
+Task<Mended> take_back_failed_rows(Ledger& ledger, Quorum& quorum, Hash sweep) {
+  const Time end = quorum.now() + kSlice;
+  for (const Record& summary : ledger.scan(prefix_with_rows(Kind::kOutcome, sweep))) {
+    if (outcome_kind(summary) != Outcome::CLUSTER_FAILURE ||
+        !is_for_lost_parts(ledger.get_as<Outcome>(summary.key()).value_or(Outcome())))
+      continue;
+    const Hash row = folder_of(summary.key());
+    const JobView seen = co_await read_job(quorum, row);
+    if (!seen.job || !has_failed_for_lost_parts(seen)) continue;
+    // All rows need the same parts, so if one cannot run, none can.
+    if (!co_await take_back(quorum, row, seen)) break;
+    if (quorum.now() >= end) co_return Mended::kPartly;
+  }
+  co_return Mended::kWhole;
 }
 
 Task<bool> take_back_lost_result(Quorum& quorum, Hash id, const JobView& seen) {

@@ -29,6 +29,9 @@ Task<bool> take_back(Quorum& quorum, Hash id, const JobView& seen);
 // Likewise for a saved one, if its result has lost a chunk.
 Task<bool> take_back_lost_result(Quorum& quorum, Hash id, const JobView& seen);
 
+// Likewise for each row that this replica knows to have failed for lost parts. Never returns kLost.
+Task<Mended> take_back_failed_rows(Ledger& ledger, Quorum& quorum, Hash sweep);
+
 // Has the client send its request again.
 inline Reply reply_to_go_on() {
   Reply reply;

@@ -139,6 +139,10 @@ Task<Mended> SubmitService::mend(const Commit& request, Hash upload, const JobVi
   }
   const Hash id = job_id(job.user(), request);
   if (mended == Mended::kWhole && has_failed_for_lost_parts(seen)) co_await take_back(quorum_, id, seen);
+  if (mended == Mended::kWhole && is_sweep(id)) {
+    co_await merger_.catch_up();
+    mended = co_await take_back_failed_rows(ledger_, quorum_, id);
+  }
   if (mended == Mended::kPartly || !is_saved(seen)) co_return mended;
   const Manifest& result = seen.outcome.value().result();
   if (result.chunks().empty()) co_return Mended::kWhole;

@@ -66,8 +66,8 @@ class SubmitService {
 
   Rpc& rpc_;
   const Peers& peers_;
-  const Ledger& ledger_;
-  const Merger& merger_;
+  Ledger& ledger_;
+  Merger& merger_;
   Quorum& quorum_;
   Decider decider_;
   Uploads uploads_;
