@@ -14,7 +14,7 @@ What does each test cost in waiting and in processor time, and which tests fail 
 | `promises` | 3 | 4 | 21 |
 | `programs` | 8 | 4 | 25 |
 | clang-tidy, estimated from a quarter of its files | 8 | 18 | 145 |
-| The two sanitized builds and their tests, estimated from part of the builds | 8 | 35 | 280 |
+| The two sanitized builds and their tests, measured later on 32 cores | | 26 or more | 209 |
 
 No test failed. The guess that the suites on real processes mostly wait was wrong: a worker keeps 1.2 cores busy, much of it in compiling programs. But they had been given three
 cores each, which on eight cores means two workers, and 37 minutes for `cluster` alone. With the stages in turn, as the script ran them on a small machine, CI would have taken about 150 minutes.
@@ -22,7 +22,7 @@ cores each, which on eight cores means two workers, and 37 minutes for `cluster`
 | Option | Result |
 | --- | --- |
 | A worker for each of three quarters of the cores, with the other tests beside them at a low priority | Chosen. It is the crowding that was measured |
-| The sanitizers leave `.ci/run`, and are run on 32 cores before a release | Chosen. They repeat tests that CI runs, and are a third of the cost |
+| The sanitizers leave `.ci/run`, and are run on 32 cores before a release | Chosen. They repeat tests that CI runs, and are over a quarter of the cost |
 | clang-tidy keeps a stamp for each object | Chosen. It saves nothing from cold, but a second run checks only what changed |
 | clang-tidy 22 for 19, with the same list of checks | Chosen. It does not walk the system's headers, so a file of the store takes 7 s against 20 |
 | Leave out the costliest tests | Not needed. The campaign is 18 minutes of processor time, and no other is over 5 |
