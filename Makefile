@@ -51,7 +51,7 @@ configure:
 
 # All that .ci/run needs.
 packages:
-	@$(NEED) $(BUILD_PACKAGES) $(TEST_PACKAGES) $(LINT_PACKAGES)
+	@$(NEED) $(BUILD_PACKAGES) $(TEST_PACKAGES) $(LINT_PACKAGES) $(SANITIZE_PACKAGES)
 
 demo: all
 	@echo "Counting the ways to place 15 queens, on a cluster with a thread for each core:"

@@ -107,6 +107,11 @@ These cited commits are no longer in the repository: 070e5a6b, 09292ce0, 0add28a
 | [Epochs](epochs.md) | A restore begins a new epoch, and terms guard against whole folders |
 | [Backups](backups.md) | One file for the store, and what users and nodes meet after a restore |
 | [The core of the graph](core-of-the-graph.md) | Parts that see only what they use, and must answer for each event |
+| [Final steps](final-steps.md) | Whatever ends a job first knows what a majority holds |
+| [Following jobs](following-jobs.md) | How Python's futures learn their outcomes |
+| [Whose finds](whose-finds.md) | Which search a find or a bound belongs to, and how it outlives a run |
+| [Rules read again](rules-read-again.md) | The optimiser's newer rules, and the generated programs that reach them |
+| [CI on eight cores](ci-on-eight-cores.md) | What each suite costs, and what was moved to fit |
 | [Tests and timing](tests-and-timing.md) | Seeds by name, scripted races, and ratios of speed as a report |
 | [Lost nodes](churn.md) | Going back to a snapshot when a repair might lose more |
 | [Waits for lost shards](waits-for-lost-shards.md) | Two deadlines that made a repaired search seem to hang, and the thunk that replaces one |

@@ -22,7 +22,7 @@ cores each, which on eight cores means two workers, and 37 minutes for `cluster`
 | Option | Result |
 | --- | --- |
 | A worker for each of three quarters of the cores, with the other tests beside them at a low priority | Chosen. It is the crowding that was measured |
-| The sanitizers leave `.ci/run`, and are run on 32 cores before a release | Chosen. They repeat tests that CI runs, and are over a quarter of the cost |
+| With under 16 cores `.ci/run` leaves out the sanitizers, which are then run by hand on 32 | Chosen. They are over a quarter of the cost. Such a CI does not see what only they see, and does not run the eight fuzzers |
 | clang-tidy keeps a stamp for each object | Chosen. It saves nothing from cold, but a second run checks only what changed |
 | clang-tidy 22 for 19, with the same list of checks | Chosen. It does not walk the system's headers, so a file of the store takes 7 s against 20 |
 | Leave out the costliest tests | Not needed. The campaign is 18 minutes of processor time, and no other is over 5 |
@@ -30,4 +30,16 @@ cores each, which on eight cores means two workers, and 37 minutes for `cluster`
 | `clangd --check`, which skips the system's headers | 4 s a file against 20, but it missed a use after a move |
 | Precompiled headers in the plain build | A quarter off the build, or 3 minutes. It would hide missing includes in tests |
 
-No test's limits, workload or seeds changed.
+No test's limits, workload or seeds changed for this.
+
+## Tests that the fixes changed
+
+A reviewer of the changed tests, a model that wrote none of them, found most as strict, and these weaker.
+
+| Test | What it found | Now |
+| --- | --- | --- |
+| `Seed/Crowd`, which is new | Two seeds had been dropped that gave no verdict in an unoptimised build | All four run |
+| `Spilling.AJobWaitsForAsLongAsItsDiskIsFull*` | Its fault had shrunk from ten minutes to six | Ten |
+| `Race.AJobThatLosesBySpreading*` | Its control, with no race on eight nodes, fell to 1.237 times one node, under the 1.25 that it must lose. The guess is that fewer probes made it faster. It had moved to twelve nodes | Twelve must lose a quarter, and eight must still miss the limit that the race meets |
+| `NamedPackages.AFileFollowsAPush*` | The refusal of a push that is cut off between two modules is no longer asserted | Open |
+| `test_a_files_new_import_of_a_hidden_name*` | It no longer pushes a file from a folder that has dropped a module | Open |

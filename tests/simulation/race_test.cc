@@ -91,6 +91,7 @@ TEST(Race, AJobThatLosesBySpreadingHasNineTenthsOfOneNodesSpeed) {
     EXPECT_THAT(cluster.stats().notes(), Contains(HasSubstr("spreading did not pay")));
   }
   const ScopedSwitch no_race(policy::kRace, false), no_retreat(policy::kRetreat, false);
+  EXPECT_GT(SlowCluster(program, {.nodes = 8}).finish(), alone * 10 / 9);
   EXPECT_GT(SlowCluster(program, {.nodes = 12}).finish(), alone * 5 / 4);
 }
 

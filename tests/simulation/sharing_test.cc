@@ -161,7 +161,7 @@ class Crowd : public testing::TestWithParam<uint64_t> {
   std::array<int, kNodes> seconds_idle_{};
 };
 
-INSTANTIATE_TEST_SUITE_P(Seed, Crowd, testing::Values<uint64_t>(1, 3));
+INSTANTIATE_TEST_SUITE_P(Seed, Crowd, testing::Range<uint64_t>(1, 5));
 
 TEST_P(Crowd, EveryJobThatFitsAloneIsSavedAndNoneWaitsBesideAnIdleNode) {
   constexpr int kMostIdleSeconds = 30;

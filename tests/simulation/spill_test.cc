@@ -347,7 +347,7 @@ TEST_F(Spilling, SoItDoesIfThatIsAPeers) {
 TEST_F(Spilling, AJobWaitsForAsLongAsItsDiskIsFullAndItsTimeLimitStandsStill) {
   limits_.set_seconds(30);
   start(1, 16 * kMiB, {"forM", "350", "2"});
-  keep_disk_full(0, 6min);
+  keep_disk_full(0, 10min);
   EXPECT_THAT(log(), HasSubstr("disk was full"));
   expect_right_answer();
 }
