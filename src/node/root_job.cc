@@ -451,21 +451,25 @@ bool RootJob::reprieve(wire::Tally& tally, bool is_hindered) {
     progress.set_loss("it ran out of memory while nodes were away");
     return queue(/*awaits_nodes=*/true);
   }
+  // A job that has neither sparked nor searched is not spread to get round a limit of its own.
+  const uint64_t own_bytes = spec().limits().memory_bytes();
+  const bool uses_peers =
+      spec().is_frugal() || own_bytes == 0 || own_bytes > context().settings.memory_limit_bytes;
+  const bool lacks_full_nodes = uses_peers && !was_narrow_ && !full_nodes_.empty();
+  const auto await_every_node = [&] {
+    progress.set_loss("it ran out of memory without the nodes that older jobs had filled");
+    progress.set_needs_every_node(true);
+    return queue(/*awaits_nodes=*/true);
+  };
+  // Nor is its snapshot to blame if this run has left out nodes that the snapshot may need.
+  if (lacks_full_nodes && director_.is_restored()) return await_every_node();
   if (blame_recovery(tally, is_hindered)) return true;
   if (ask_for_leaner_run(spec(), tally)) {
     progress.set_is_excused(has_lacked_nodes(stats) || ending_.value().was_crawling);
     progress.set_was_narrow(!tree().has_spread());
     return start_again(tally);
   }
-  // A job that has neither sparked nor searched is not spread to get round a limit of its own.
-  const uint64_t own_bytes = spec().limits().memory_bytes();
-  const bool uses_peers =
-      spec().is_frugal() || own_bytes == 0 || own_bytes > context().settings.memory_limit_bytes;
-  if (uses_peers && !was_narrow_ && !full_nodes_.empty() && store::counter(stats, "spilled_bytes") > 0) {
-    progress.set_loss("it ran out of memory without the nodes that older jobs had filled");
-    progress.set_needs_every_node(true);
-    return queue(/*awaits_nodes=*/true);
-  }
+  if (lacks_full_nodes && store::counter(stats, "spilled_bytes") > 0) return await_every_node();
   const bool lacks_nodes = (uses_peers && has_lacked_nodes(stats)) || is_smaller_than(usual_.node_bytes());
   if (lacks_nodes) progress.set_loss("it ran out of memory while nodes were away");
   return (lacks_nodes || is_excused_ || ending_.value().was_crawling) && queue(/*awaits_nodes=*/true);
