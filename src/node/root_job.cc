@@ -148,6 +148,7 @@ Time RootJob::direct_snapshots(Time now) {
   const Time next = std::min({director_.step(now, is_running()), parted_by_, next_release_});
   if (!full_nodes_.empty() && director_.lacks_room()) {
     full_nodes_.clear();
+    has_taken_full_nodes_ = true;
     on_members(context().members.all(), now);
     return now;
   }
@@ -432,7 +433,14 @@ bool RootJob::reprieve(wire::Tally& tally, bool is_hindered) {
     context().store.abandon_crowded(job_, stats, progress);
     return true;
   };
+  const auto await_every_node = [&] {
+    progress.set_loss("it ran out of memory without the nodes that older jobs had filled");
+    progress.set_needs_every_node(true);
+    return queue(/*awaits_nodes=*/true);
+  };
   progress.set_crowded_bytes(crowded_bytes(tally));
+  // Its snapshot needs the full nodes, so room on the others would not do.
+  if (progress.crowded_bytes() > 0 && has_taken_full_nodes_) return await_every_node();
   if (progress.crowded_bytes() > 0) {
     progress.set_loss(fmt::format("older jobs, other programs or a small node left it only {} MB",
                                   progress.crowded_bytes() / 1'000'000));
@@ -456,11 +464,6 @@ bool RootJob::reprieve(wire::Tally& tally, bool is_hindered) {
   const bool uses_peers =
       spec().is_frugal() || own_bytes == 0 || own_bytes > context().settings.memory_limit_bytes;
   const bool lacks_full_nodes = uses_peers && !was_narrow_ && !full_nodes_.empty();
-  const auto await_every_node = [&] {
-    progress.set_loss("it ran out of memory without the nodes that older jobs had filled");
-    progress.set_needs_every_node(true);
-    return queue(/*awaits_nodes=*/true);
-  };
   // Nor is its snapshot to blame if this run has left out nodes that the snapshot may need.
   if (lacks_full_nodes && director_.is_restored()) return await_every_node();
   if (blame_recovery(tally, is_hindered)) return true;
@@ -469,7 +472,7 @@ bool RootJob::reprieve(wire::Tally& tally, bool is_hindered) {
     progress.set_was_narrow(!tree().has_spread());
     return start_again(tally);
   }
-  if (lacks_full_nodes && store::counter(stats, "spilled_bytes") > 0) return await_every_node();
+  if (lacks_full_nodes) return await_every_node();
   const bool lacks_nodes = (uses_peers && has_lacked_nodes(stats)) || is_smaller_than(usual_.node_bytes());
   if (lacks_nodes) progress.set_loss("it ran out of memory while nodes were away");
   return (lacks_nodes || is_excused_ || ending_.value().was_crawling) && queue(/*awaits_nodes=*/true);

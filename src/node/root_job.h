@@ -82,7 +82,8 @@ class RootJob : public Job {
   const code::Executable& executable_ = *shared_executable_;
 
   uint64_t largest_node_bytes_;
-  std::set<net::Peer> full_nodes_;  // It leaves them out: see Note [Room].
+  std::set<net::Peer> full_nodes_;     // It leaves them out: see Note [Room].
+  bool has_taken_full_nodes_ = false;  // After all, since its snapshot did not fit the others.
   // These three are for Note [Nodes that are away].
   store::Capacity usual_;
   bool is_excused_;

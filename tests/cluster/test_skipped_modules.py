@@ -70,9 +70,9 @@ def test_the_rest_is_published_and_an_import_gives_the_reason(cluster, program):
 def test_a_plain_folders_modules_that_cannot_be_read_are_skipped(cluster, program):
     program("{-# LANGUAGE TemplateHaskell #-}\nmodule Plain.Splice where\n", "plain/Plain/Splice.hs")
     program('module Plain.Open where\nx = "abc\n', "plain/Plain/Open.hs")
-    folder = program("module Plain.Good where\n", "plain/Plain/Good.hs").parents[1]
+    folder = program("module Plain.Sound where\n", "plain/Plain/Sound.hs").parents[1]
     assert "the extension TemplateHaskell" in cluster.fails(1, "push", folder)
-    assert cluster.ok("push", "--skip-unsupported", folder) == "Plain.Good=1\n"
+    assert cluster.ok("push", "--skip-unsupported", folder) == "Plain.Sound=1\n"
 
 
 @pytest.mark.parametrize("text", ["", "x = y"])
