@@ -43,3 +43,6 @@ A reviewer of the changed tests, a model that wrote none of them, found most as 
 | `Race.AJobThatLosesBySpreading*` | Its control, with no race on eight nodes, fell to 1.237 times one node, under the 1.25 that it must lose. The guess is that fewer probes made it faster. It had moved to twelve nodes | Twelve must lose a quarter, and eight must still miss the limit that the race meets |
 | `NamedPackages.AFileFollowsAPush*` | The refusal of a push that is cut off between two modules is no longer asserted | Open |
 | `test_a_files_new_import_of_a_hidden_name*` | It no longer pushes a file from a folder that has dropped a module | Open |
+
+`UnequalNodes.AJobThatFitsNeither*` demanded a rollback whichever node was the smaller. With the larger as its first root, 0.9.0 had one only because it moved the run without sparks to the smaller node.
+The queue no longer does that. The test still demands the rollback where the smaller node is first, and otherwise exactly one later run.

@@ -32,7 +32,12 @@ TEST(UnequalNodes, AJobThatFitsNeitherGetsItsRunWithoutSparksAndFails) {
     const store::Stats& stats = cluster.status().stats();
     EXPECT_EQ(cluster.status().root(), fmt::format("node{}", 1 - small));
     EXPECT_THAT(stats.log(), testing::HasSubstr("without its sparks"));
-    EXPECT_GT(store::counter(stats, "rollbacks"), 0);
+    // It begins on node0. From the larger node it has no reason to move.
+    if (small == 0) {
+      EXPECT_GT(store::counter(stats, "rollbacks"), 0);
+    } else {
+      EXPECT_EQ(store::counter(stats, "rollbacks") + static_cast<double>(stats.restarts()), 1);
+    }
   }
 }
 
