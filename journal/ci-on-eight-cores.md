@@ -46,3 +46,5 @@ A reviewer of the changed tests, a model that wrote none of them, found most as 
 
 `UnequalNodes.AJobThatFitsNeither*` demanded a rollback whichever node was the smaller. With the larger as its first root, 0.9.0 had one only because it moved the run without sparks to the smaller node.
 The queue no longer does that. The test still demands the rollback where the smaller node is first, and otherwise exactly one later run.
+
+`test_a_restore_gives_the_backup*` failed once on a crowded machine, with no violation: its clients had had time for only three deletions of data, and none had succeeded. It now adds rounds until each kind of request has.

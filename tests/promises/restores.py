@@ -47,6 +47,7 @@ class Clients:
         self.numbers = itertools.count(1)
         self.is_over = threading.Event()
         self.jobs, self.versions, self.users = [], [], []
+        self.untried = set(itertools.product(("make", "remove", "read"), ("data", "job", "user")))
         (lab.folder / "Echo.hs").write_text(ECHO)
         (lab.folder / "Sum.hs").write_text(SUM)
 
@@ -59,6 +60,8 @@ class Clients:
             event.code = 0
         elif event.code == 0:
             vars(event).update(parse(done.stdout.decode()))
+        if event.code == 0:
+            self.untried.discard((kind, thing.partition(" ")[0]))
         self.history.add(event)
         return event
 
@@ -168,11 +171,14 @@ class Operator:
         assert self.clients.record("accept", "", self.lab.operator, "cluster", "accept-loss").code == 0
 
     def run(self, rounds, pool):
-        """The nemesis's old disks are often from an earlier epoch."""
+        """The nemesis's old disks are often from an earlier epoch. On crowded cores the clients get few turns, so it
+        takes further rounds until each kind of request has succeeded."""
         for replica in self.lab.replicas:
             self.nemesis.back_up(replica)
         self.back_up()
-        for _ in range(rounds):
+        for done in range(3 * rounds):
+            if done >= rounds and not self.clients.untried:
+                break
             faults = [fault for fault in self.nemesis.deck() if "revo" not in fault.__name__][:2]
             faults[0] = self.chance.choice([faults[0], self.restore_one, self.nemesis.old_disk])
             backup = pool.submit(self.back_up, self.chance.uniform(0, 2))
