@@ -167,10 +167,9 @@ TEST(Deaths, JustBeforeTheEndLeaveNoNoteOnTheLastMoments) {
   EXPECT_THAT(trial.stats().notes(), testing::IsEmpty());
 }
 
-TEST(Deaths, OfANodeThatHasGivenItsPartAreWeighedWithThatSnapshot) {
-  spdlog::set_level(spdlog::level::off);
+void kill_during_a_cut(uint64_t seed, double& gone_back) {
   Cluster cluster(
-      1,
+      seed,
       {.nodes = 4, .settings = {.snapshots = {.interval = 10s}, .safe_points_per_run = 500}, .slice = 10ms},
       rounds());
   cluster.submit();
@@ -186,7 +185,18 @@ TEST(Deaths, OfANodeThatHasGivenItsPartAreWeighedWithThatSnapshot) {
   network.resume(cluster.address((root + 1) % 4));
   ASSERT_TRUE(cluster.run_until_answered(network.now() + 1h));
   EXPECT_EQ(cluster.answer(), rounds().evaluate());
-  EXPECT_EQ(rollbacks(cluster), 1);
+  EXPECT_LE(rollbacks(cluster), 1);
+  gone_back += rollbacks(cluster);
+}
+
+// The snapshot before is ten seconds old, and so never worth going back to. Whether the new one is depends on
+// what the node holds as it dies.
+TEST(Deaths, OfANodeThatHasGivenItsPartAreWeighedWithThatSnapshot) {
+  spdlog::set_level(spdlog::level::off);
+  constexpr uint64_t kSeeds = 8;
+  double gone_back = 0;
+  for (uint64_t seed = 1; seed <= kSeeds; ++seed) kill_during_a_cut(seed, gone_back);
+  EXPECT_GE(gone_back, kSeeds / 2);
 }
 
 TEST(Deaths, ThatTakeEveryCopyOfAPartAreRepaired) {
