@@ -111,6 +111,7 @@ These cited commits are no longer in the repository: 070e5a6b, 09292ce0, 0add28a
 | [Following jobs](following-jobs.md) | How Python's futures learn their outcomes |
 | [Whose finds](whose-finds.md) | Which search a find or a bound belongs to, and how it outlives a run |
 | [Rules read again](rules-read-again.md) | The optimiser's newer rules, and the generated programs that reach them |
+| [Costs of the first fixes](costs-of-the-first-fixes.md) | 0.9.0 against the code that mends its wrong answers |
 | [CI on eight cores](ci-on-eight-cores.md) | What each suite costs, and what was moved to fit |
 | [Tests and timing](tests-and-timing.md) | Seeds by name, scripted races, and ratios of speed as a report |
 | [Lost nodes](churn.md) | Going back to a snapshot when a repair might lose more |

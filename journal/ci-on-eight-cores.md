@@ -38,7 +38,7 @@ A reviewer of the changed tests, a model that wrote none of them, found most as 
 
 | Test | What it found | Now |
 | --- | --- | --- |
-| `Seed/Crowd`, which is new | Two seeds had been dropped that gave no verdict in an unoptimised build | All four run |
+| `Seed/Crowd`, which is new | Two seeds had been dropped that gave no verdict in an unoptimised build | All four run. Those two show [a bug](bugs/memory/crowded-job-stays-queued.md), and are expected to fail |
 | `Spilling.AJobWaitsForAsLongAsItsDiskIsFull*` | Its fault had shrunk from ten minutes to six | Ten |
 | `Race.AJobThatLosesBySpreading*` | Its control, with no race on eight nodes, fell to 1.237 times one node, under the 1.25 that it must lose. The guess is that fewer probes made it faster. It had moved to twelve nodes | Twelve must lose a quarter, and eight must still miss the limit that the race meets |
 | `NamedPackages.AFileFollowsAPush*` | The refusal of a push that is cut off between two modules is no longer asserted | Open |
@@ -47,7 +47,8 @@ A reviewer of the changed tests, a model that wrote none of them, found most as 
 `UnequalNodes.AJobThatFitsNeither*` demanded a rollback whichever node was the smaller. With the larger as its first root, 0.9.0 had one only because it moved the run without sparks to the smaller node.
 The queue no longer does that. The test still demands the rollback where the smaller node is first, and otherwise exactly one later run.
 
-Three tests in the simulator failed on their one seed. Its network draws from one generator for each message, so sending fewer probes changes every later delay. No second reader has checked these.
+Three tests in the simulator failed on their one seed. Its network draws from one generator for each message, so sending fewer probes changes every later delay. A second reviewer, a model, found the second as strict, and **the other two weaker**.
+The first should wait until its victim has given its part and holds much, and then demand a rollback of each seed. The last needs its cause found.
 
 | Test | Seeds that fail, in 0.9.0 and now | Now |
 | --- | --- | --- |

@@ -12,6 +12,7 @@ Open. Cases scale-1 and scale-2, found by the tester of large clusters, a model.
 
 If the earlier life had dialled that connection, the replica's probes fail in the same way, and `Roster::probe` marks the node. The mark goes only when `has_dialled` is true, and once the node has dialled the replica, the replica never dials.
 
-**Tests.** `test_a_node_gets_rows_after_a_loss_of_power` and `test_a_node_is_listed_as_reachable_after_a_loss_of_power` are expected to fail. Both pass if the replicas hear the connections close.
-They choose each node's replica in each life by closing ports. Left to chance, the second showed in none of two outages of a lone node, since a replica that is using its connection finds out that it is dead.
-It shows only that the mark is set. After a job on the node the mark stayed in four runs of six, which is too few for a test.
+**Tests.** `test_a_node_gets_rows_after_a_loss_of_power` is expected to fail, and passes if the replicas hear the connections close. It chooses each node's replica in each life by closing ports.
+
+scale-2 has no test. One that was built in the same way showed the mark in four attempts of five on crowded cores, and then in none of ten in a run of CI, so it could not be a strict expected failure.
+The guess is that its prober's connection was not idle: a replica that is using one finds out that it is dead.

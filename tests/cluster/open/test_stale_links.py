@@ -1,6 +1,5 @@
 """Links between members should cost nothing while they are not needed, and should not outlive their nodes."""
 
-import json
 import subprocess
 import time
 
@@ -8,7 +7,7 @@ from fleet import NEVER, on_fleets, repeat
 from harness import wait_for
 from known_bugs import known_bug
 from lab import PORT, system
-from stage import JOB, PROGRAMS, SHORT, comes_true, final_status, in_lab, setting_up, start
+from stage import JOB, PROGRAMS, comes_true, in_lab, setting_up, start
 
 CLOSED = f"tcp dport {PORT} reject with tcp reset"
 
@@ -69,29 +68,6 @@ def test_a_node_gets_rows_after_a_loss_of_power(lab):
             join(lab, 0, 1, 2)
             has_spread = every_node_gets_a_row(seconds=8)
         assert has_spread
-
-    repeat(attempt)
-
-
-@known_bug("probes fail on a dead connection that the node's earlier life had dialled")
-@in_lab(nodes=1)
-def test_a_node_is_listed_as_reachable_after_a_loss_of_power(lab):
-    """A node is probed by the replica before the one that it has joined. Closed ports see to it that the second
-    life's prober, replica1, has an idle connection which the first life had dialled."""
-    node, = lab.nodes
-
-    def is_marked():
-        listed = json.loads(lab.operator.call("cluster", "nodes", "--json").stdout or "[]")
-        return any(not each["reachable"] for each in listed)
-
-    def attempt():
-        with setting_up():
-            start_afresh(lab, 0)
-            lab.cut([lab.replicas[1].host], [node.host], CLOSED)
-            assert final_status(lab.operator, lab.operator.submit("--time-limit=120", *SHORT))["state"] == "saved"
-            cut_power(lab)
-            join(lab, 2)
-        assert not comes_true(is_marked, seconds=15)
 
     repeat(attempt)
 
