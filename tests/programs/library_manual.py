@@ -42,6 +42,7 @@ Results differ from GHC's in these places:
 | The column of the call `(f) x` | That of `f`, where GHC gives the parenthesis |
 | `HasCallStack` on a method | Holds even in an instance whose own signature leaves it out |
 | A call's `SrcLoc` | The package is `main`, the file has no folder, and the column skips `(`. Reading the end fails |
+| A new encoding after `hClose` or any `hGetContents` | Fails. In GHC it applies to what is not yet evaluated |
 | `getProgName` | Always `"Main"` |
 | `isProperSubmapOf` on `IntMap` | Always right. GHC 9.0 sometimes says `False` wrongly |
 """
