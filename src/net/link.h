@@ -12,24 +12,40 @@ namespace lazuli::net {
 
 struct Line;
 
+// A life that the process has named while the link reached another: see Note [Two lives] in switchboard.h.
+struct Doubt {
+  struct Held {
+    Channel channel{};
+    Priority priority{};
+    std::string bytes;
+  };
+
+  Time since{};
+  std::vector<Held> messages;
+  size_t bytes = 0;
+};
+
 struct Link {
   // The name under which a peer's link is kept.
   static Peer key_of(const Peer& peer) { return peer.is_client() ? peer : Peer::any_at(peer.address); }
 
   [[nodiscard]] Peer remote() const { return {key.address, incarnation}; }
-  [[nodiscard]] bool wanted() const { return !outbox.empty() || !watches.empty(); }
-  // Whether the peer is known not to be the one that is at its address now.
-  [[nodiscard]] bool is_stale(const Peer& peer) const {
+  [[nodiscard]] bool wanted() const { return !outbox.empty() || !watches.empty() || !doubts.empty(); }
+  // Whether its connections were made with another life than this one.
+  [[nodiscard]] bool reaches_another(const Peer& peer) const {
     return incarnation != 0 && peer.incarnation != 0 && peer.incarnation != incarnation;
   }
+  // But for lives in doubt, to which nothing has been written.
   [[nodiscard]] std::vector<Peer> watched() const {
     std::vector<Peer> peers;
-    for (const auto& [life, count] : watches) peers.push_back({key.address, life});
+    for (const auto& [life, count] : watches) {
+      if (!doubts.contains(life)) peers.push_back({key.address, life});
+    }
     return peers;
   }
   [[nodiscard]] std::vector<Peer> stale_watches() const {
     std::vector<Peer> peers = watched();
-    std::erase_if(peers, [this](const Peer& peer) { return !is_stale(peer); });
+    std::erase_if(peers, [this](const Peer& peer) { return !reaches_another(peer); });
     return peers;
   }
 
@@ -42,6 +58,7 @@ struct Link {
   Outbox outbox;
   bool congested = false;
   std::map<Incarnation, int> watches;  // By incarnation; 0 is any.
+  std::map<Incarnation, Doubt> doubts;
   // Breaks that the process has not been told of. Until it is, what it sends belongs to the old link.
   int unreported_breaks = 0;
   LinkMeter meter;
@@ -55,6 +72,7 @@ struct Line final : Connection {
 
   Link* link = nullptr;  // Null until a peer that dialled us has said who it is.
   uint32_t ip = 0;
+  bool is_trial = false;  // It was dialled beside a connection that works.
   bool polling_output = false;
   bool monitored = false;
   bool dead = false;

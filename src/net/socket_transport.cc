@@ -21,6 +21,7 @@
 #include <thread>
 
 #include "base/processor_time.h"
+#include "net/dial_back.h"
 #include "net/reply_spin.h"
 #include "net/switchboard.h"
 #include "net/watchdog.h"
@@ -96,7 +97,7 @@ class CoreWait {
   Duration processor_time_{};
 };
 
-class Sockets final : public SocketTransport {
+class Sockets final : public SocketTransport, public DialsBack {
  public:
   explicit Sockets(const SocketOptions& options) : board_(options), is_relay_(options.is_relay) {
     if (is_relay_) ask_for_short_slices();
@@ -136,6 +137,10 @@ class Sockets final : public SocketTransport {
   void unwatch(const Peer& peer) override {
     const Access access(*this);
     board_.unwatch(peer);
+  }
+  void dial_back(const Peer& peer) override {
+    const Access access(*this);
+    board_.dial_back(peer, now());
   }
 
   [[nodiscard]] size_t queued_bytes(const Peer& peer) const override {

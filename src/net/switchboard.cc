@@ -43,8 +43,13 @@ void Switchboard::send(const Peer& to, Channel channel, std::string bytes, Prior
     return post({Event::Kind::kMessage, {self_, options_.credential.identity, channel, std::move(bytes)}});
   }
   Link& link = link_for(to);
+  if (link.unreported_breaks == 0 && link.reaches_another(to)) doubt(link, to.incarnation);
+  if (const auto found = link.doubts.find(to.incarnation); found != link.doubts.end()) {
+    found->second.bytes += bytes.size();
+    found->second.messages.push_back({channel, priority, std::move(bytes)});
+    return;
+  }
   if (link.unreported_breaks > 0) return;
-  if (link.is_stale(to)) return post({Event::Kind::kStale, {to}});
   if (bytes.size() > kMaxMessageBytes || link.outbox.bytes() + bytes.size() > kMaxQueuedBytes) {
     return break_link(link, "too much was queued for it");
   }
@@ -75,7 +80,7 @@ void Switchboard::watch(const Peer& peer, Time now) {
   if (is_self(peer)) return;
   Link& link = link_for(peer);
   if (++link.watches[peer.incarnation] > 1) return;
-  if (link.is_stale(peer)) post({Event::Kind::kStale, {peer}});
+  if (link.unreported_breaks == 0 && link.reaches_another(peer)) doubt(link, peer.incarnation);
   for (Line* line : link.lines) monitor(*line);
   pursue(link);
 }
@@ -85,6 +90,32 @@ void Switchboard::unwatch(const Peer& peer) {
   LAZULI_CHECK(is_watched(peer));
   Link& link = link_for(peer);
   if (--link.watches[peer.incarnation] == 0) link.watches.erase(peer.incarnation);
+}
+
+void Switchboard::doubt(Link& link, Incarnation life) {
+  if (!link.doubts.try_emplace(life, Doubt{now_}).second) return;
+  link.writer->ping();
+  serve(*link.writer, /*readable=*/false);
+}
+
+// The connections that they were doubted for have gone.
+void Switchboard::release_doubts(Link& link) {
+  if (link.doubts.empty()) return;
+  for (auto& [life, doubt] : std::exchange(link.doubts, {})) {
+    link.congested |= doubt.bytes >= kCongestedBytes;
+    for (Doubt::Held& held : doubt.messages)
+      send({link.key.address, life}, held.channel, std::move(held.bytes), held.priority, now_);
+  }
+  pursue(link);
+}
+
+void Switchboard::dial_back(const Peer& peer, Time now) {
+  now_ = now;
+  if (is_self(peer) || peer.is_client()) return;
+  Link& link = link_for(peer);
+  if (link.unreported_breaks > 0) return;
+  if (link.reaches_another(peer)) return doubt(link, peer.incarnation);
+  if (std::ranges::none_of(link.lines, &Line::dialled)) dial(link, /*is_trial=*/link.writer != nullptr);
 }
 
 void Switchboard::reject(const Peer& peer, const std::string& reason, Time now) {
@@ -124,10 +155,15 @@ Event Switchboard::take_event() {
 std::vector<Peer> Switchboard::settle_loss(const Event& event, Time now) {
   const Peer& peer = event.message.from;
   if (event.kind == Event::Kind::kStale) return {peer};
+  now_ = now;
   Link& link = link_for(peer);
-  if (event.kind == Event::Kind::kBroken) --link.unreported_breaks;
   upkeep_by(now + kUpkeepInterval);
-  return link.watched();
+  std::vector<Peer> lost = link.watched();
+  if (event.kind == Event::Kind::kBroken) {
+    --link.unreported_breaks;
+    release_doubts(link);
+  }
+  return lost;
 }
 
 bool Switchboard::is_self(const Peer& peer) const {
@@ -152,13 +188,15 @@ bool Switchboard::is_watched(const Peer& peer) const {
 
 size_t Switchboard::queued_bytes(const Peer& peer) const {
   const Link* link = find(peer);
-  return link == nullptr ? 0 : link->outbox.bytes();
+  if (link == nullptr) return 0;
+  const auto doubt = link->doubts.find(peer.incarnation);
+  return doubt == link->doubts.end() ? link->outbox.bytes() : doubt->second.bytes;
 }
 
 bool Switchboard::all_sent() const {
   return std::ranges::all_of(links_, [](const auto& entry) {
     const Link& link = entry.second;
-    return link.outbox.empty() && (link.writer == nullptr || !link.writer->blocked());
+    return link.outbox.empty() && link.doubts.empty() && (link.writer == nullptr || !link.writer->blocked());
   });
 }
 
@@ -174,7 +212,9 @@ Time Switchboard::last_transfer(const Peer& peer) const {
 
 bool Switchboard::has_dialled(const Peer& peer) const {
   const Link* link = find(peer);
-  return link != nullptr && link->incarnation != 0 && std::ranges::any_of(link->lines, &Line::dialled);
+  return link != nullptr && !link->reaches_another(peer) &&
+         std::ranges::any_of(link->lines,
+                             [](const Line* line) { return line->dialled() && line->greeted(); });
 }
 
 bool Switchboard::is_refused_at(const Address& address) const {

@@ -7,6 +7,14 @@
 // and reports the loss. When both sides saw a break, their counts agree, and neither reports it twice.
 // Nor is a break reported that is older than the process, since it concerned an earlier one at that address.
 //
+// Note [Two lives]
+// A connection outlives a machine that loses power, and incarnations have no order. So when the process names
+// another life than a link reaches, either may be the dead one. The named life is then *in doubt*: its
+// messages are held, and the link is pinged at once.
+//
+//     in doubt --a ping sent since is answered--> stale: it is reported lost, and its messages are dropped
+//        '------the link breaks or finishes-----> dialled, with its messages. It is not reported lost
+//
 // Note [Namesakes]
 // A replica's name can be given to a new machine while the old one still goes by it. So a replica believes a
 // caller's name only if the call comes from where the name leads, or from the process that answered when it
@@ -66,6 +74,7 @@ class Switchboard final : Connection::Owner {
   void release_sends(Time now);
   void watch(const Peer& peer, Time now);
   void unwatch(const Peer& peer);
+  void dial_back(const Peer& peer, Time now);
   void reject(const Peer& peer, const std::string& reason, Time now);
 
   [[nodiscard]] size_t waiting_events() const { return events_.size(); }
@@ -105,13 +114,15 @@ class Switchboard final : Connection::Owner {
   Link& link_for(const Peer& peer);
   void post(Event event);
   void pursue(Link& link);
+  void doubt(Link& link, Incarnation life);
+  void release_doubts(Link& link);
 
   // switchboard_lines.cc: the life of a connection.
   Hello greeting(const Connection& connection) override;
   void on_hello(Connection& connection, std::string_view bytes) override;
   void on_message(Connection& connection, Channel channel, std::string bytes) override;
   void on_round_trip(Connection& connection, Duration sample) override;
-  void dial(Link& link);
+  void dial(Link& link, bool is_trial = false);
   void accept_waiting();
   Line& add_line(Descriptor socket, bool dialled);
   void check_name(const Peer& caller, uint32_t ip) const;

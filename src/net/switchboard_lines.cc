@@ -33,17 +33,18 @@ bool Switchboard::poll(Time now) {
   return more_to_read_;
 }
 
-void Switchboard::dial(Link& link) {
+void Switchboard::dial(Link& link, bool is_trial) {
   link.retry_at = kNever;
   try {
     const Address target = last_known(link.key.address);
     Line& line = add_line(start_connecting(target), /*dialled=*/true);
     line.ip = target.ip;
+    line.is_trial = is_trial;
     line.link = &link;
     link.lines.push_back(&line);
     serve(line, /*readable=*/false);
   } catch (const Error& error) {
-    break_link(link, error.what());
+    if (!is_trial) break_link(link, error.what());
   }
 }
 
@@ -160,7 +161,15 @@ void Switchboard::on_message(Connection& connection, Channel channel, std::strin
 }
 
 void Switchboard::on_round_trip(Connection& connection, Duration sample) {
-  line_of(connection).link->meter.record_round_trip(sample);
+  Link& link = *line_of(connection).link;
+  link.meter.record_round_trip(sample);
+  if (link.doubts.empty() || link.unreported_breaks > 0) return;
+  std::erase_if(link.doubts, [&](const auto& entry) {
+    const bool is_stale = entry.second.since <= now_ - sample;
+    if (is_stale) post({Event::Kind::kStale, {{link.key.address, entry.first}}});
+    return is_stale;
+  });
+  if (!link.doubts.empty()) connection.ping();
 }
 
 void Switchboard::serve(Line& line, bool readable) {
@@ -204,6 +213,7 @@ void Switchboard::finish(Line& line) {
   const auto heir = std::ranges::find_if(link.lines, &Line::greeted);
   if (heir == link.lines.end()) {
     link.incarnation = 0;
+    if (link.unreported_breaks == 0) release_doubts(link);
     return pursue(link);
   }
   link.writer = *heir;
@@ -211,6 +221,8 @@ void Switchboard::finish(Line& line) {
 }
 
 void Switchboard::fail(Line& line, const std::string& reason, bool is_refusal) {
+  if (line.is_trial && !line.greeted() && line.link->writer != nullptr && line.link->writer != &line)
+    return hang_up(line);
   if (line.link != nullptr) return break_link(*line.link, reason, is_refusal);
   ++counters_.refused_connections;
   if (now_ - last_warning_ > kWarningInterval) {

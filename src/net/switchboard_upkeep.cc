@@ -14,7 +14,7 @@ constexpr Duration kIdleTime = 2s;
 
 // Whether silence on the line would mean anything.
 bool expects_answer(const Line& line) {
-  return !line.open() || line.polling_output || !line.link->watches.empty();
+  return !line.open() || line.polling_output || !line.link->watches.empty() || !line.link->doubts.empty();
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "net/dial_back.h"
+
 namespace lazuli::store {
 namespace {
 
@@ -135,14 +137,14 @@ bool Roster::is_unreachable(const net::Peer& node) const {
          });
 }
 
-// A node that has died is not listed for long enough to fail twice.
+// A node that has died is not listed for long enough to fail twice. The watch keeps a connection that has
+// been made from being closed as idle before it is seen.
 Task<> Roster::probe(net::Peer node) {
-  Request request;
-  request.mutable_probe_root()->set_job(std::string(Hash().view()));
-  for (int failures = 0; all_.contains(node) && !rpc_.transport().has_dialled(node);) {
-    const bool has_failed = failed(co_await rpc_.call(node, request, kProbeInterval));
-    if (rpc_.transport().has_dialled(node)) break;
-    if (has_failed && ++failures > 1) unreachable_.insert(node);
+  auto* const dialler = dynamic_cast<net::DialsBack*>(&rpc_.transport());
+  const net::Watch watch(rpc_.transport(), node);
+  for (int failures = 0; all_.contains(node) && !rpc_.transport().has_dialled(node); ++failures) {
+    if (failures > 1) unreachable_.insert(node);
+    if (dialler != nullptr) dialler->dial_back(node);
     co_await rpc_.executor().sleep(kProbeInterval);
   }
   unreachable_.erase(node);

@@ -1,5 +1,6 @@
 """Links between members should cost nothing while they are not needed, and should not outlive their nodes."""
 
+import json
 import subprocess
 import time
 
@@ -7,7 +8,7 @@ from fleet import NEVER, on_fleets, repeat
 from harness import wait_for
 from known_bugs import known_bug
 from lab import PORT, system
-from stage import JOB, PROGRAMS, comes_true, in_lab, setting_up, start
+from stage import ENDLESS, JOB, PROGRAMS, comes_true, in_lab, setting_up, start
 
 CLOSED = f"tcp dport {PORT} reject with tcp reset"
 
@@ -44,7 +45,6 @@ def start_afresh(lab, *homes):
     join(lab, *homes)
 
 
-@known_bug("a replica's dead connection to a node's earlier life makes the new life seem stale")
 @in_lab(nodes=3)
 def test_a_node_gets_rows_after_a_loss_of_power(lab):
     """Whichever replica starts the sweep, two of the nodes have not dialled it since."""
@@ -70,6 +70,30 @@ def test_a_node_gets_rows_after_a_loss_of_power(lab):
         assert has_spread
 
     repeat(attempt)
+
+
+@in_lab(nodes=1)
+def test_a_node_that_has_called_every_replica_is_listed_as_reachable_once_its_port_is_open(lab):
+    """A root reports to every replica, so the one that probes it then has no other reason to dial."""
+    node, = lab.nodes
+    replicas = [replica.host for replica in lab.replicas]
+
+    def is_reachable():
+        return [listed["reachable"] for listed in json.loads(lab.operator.ok("cluster", "nodes", "--json"))] == [True]
+
+    def callers_of(host):
+        lines = subprocess.check_output([*lab.entrances[host], "ss", "-Htn", f"sport = :{PORT}"], text=True)
+        return {line.split()[-1].rpartition(":")[0] for line in lines.splitlines()}
+
+    with setting_up():
+        lab.cut(replicas, [node.host], CLOSED)
+        start(lab)
+        wait_for(lambda: not is_reachable(), "the node to be listed as unreachable")
+        lab.operator.wait_until_running(lab.operator.submit("--time-limit=600", *ENDLESS))
+        wait_for(lambda: all(node.host in callers_of(host) for host in replicas), "the node to call every replica")
+        assert not is_reachable()
+        lab.mend_links()
+    assert comes_true(is_reachable, seconds=20)
 
 
 @known_bug("a node watches each peer that it has had a letter for, until the job ends")

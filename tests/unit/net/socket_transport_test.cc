@@ -4,9 +4,11 @@
 #include <sys/eventfd.h>
 
 #include <atomic>
+#include <list>
 #include <random>
 #include <thread>
 
+#include "net/dial_back.h"
 #include "net/names.h"
 #include "net/socket.h"
 #include "unit/net/recorder.h"
@@ -193,6 +195,124 @@ TEST(Sockets, NorDoesOneThatHasTheSameFirst64Bits) {
     return !b.messages.empty();
   }));
   EXPECT_THAT(b.history, ::testing::Each("fresh"));
+}
+
+// The way in to a machine, which passes small amounts on to whichever station is behind it.
+class Gate {
+ public:
+  [[nodiscard]] SocketOptions behind() const {
+    SocketOptions options = member();
+    options.listen = inside_;
+    options.advertise = bound_address(listener_);
+    return options;
+  }
+  // Callers hear nothing of it. When they next write, they are reset, or else ignored.
+  void lose_power(bool resets) {
+    for (Call& call : calls_) call.inner.close();
+    resets_ = resets;
+  }
+  void pump() {
+    if (std::optional<Accepted> caller = accept_from(listener_); caller && is_open)
+      calls_.push_back({std::move(caller->socket), start_connecting(inside_)});
+    else if (caller)
+      ++turned_away;
+    calls_.remove_if([&](Call& call) {
+      if (!call.inner.valid()) return resets_ && !read(call.outer).empty();
+      call.inwards += read(call.outer);
+      call.inwards.erase(0, send_some(call.inner, call.inwards));
+      const std::string outwards = read(call.inner);
+      return send_some(call.outer, outwards) < outwards.size();
+    });
+  }
+
+  bool is_open = true;
+  int turned_away = 0;
+
+ private:
+  struct Call {
+    Descriptor outer;
+    Descriptor inner;
+    std::string inwards;
+  };
+
+  static std::string read(const Descriptor& socket) {
+    std::array<char, 4096> buffer{};
+    return std::string(receive_some(socket, buffer).value_or(""));
+  }
+
+  Descriptor listener_ = listen_at(Address::loopback(0));
+  Address inside_ = bound_address(listen_at(Address::loopback(0)));
+  std::list<Call> calls_;
+  bool resets_ = false;
+};
+
+bool run_until(Gate& gate, const std::vector<Station*>& stations, const std::function<bool()>& done) {
+  return run_until(stations, [&] {
+    gate.pump();
+    return done();
+  });
+}
+
+TEST(Sockets, TheFirstMessagesForANewLifeArriveThoughTheLinkToTheOldOneSeemsUp) {
+  for (const bool resets : {true, false}) {
+    Gate gate;
+    Station a;
+    auto old = std::make_unique<Station>(gate.behind());
+    old->echo = true;
+    a.say(old->peer(), "hello");
+    ASSERT_TRUE(run_until(gate, {&a, old.get()}, [&] { return !a.messages.empty(); }));
+    gate.lose_power(resets);
+    old.reset();
+
+    Station reborn(gate.behind());
+    EXPECT_FALSE(a.transport.has_dialled(reborn.peer()));
+    const Watch watch(a.transport, reborn.peer());
+    a.say(reborn.peer(), "first");
+    a.say(reborn.peer(), "second");
+    ASSERT_TRUE(
+        run_until(gate, {&a, &reborn}, [&] { return reborn.messages.size() == 2 || !a.lost.empty(); }));
+    EXPECT_THAT(reborn.history, ElementsAre("first", "second"));
+    EXPECT_THAT(a.lost, IsEmpty());
+    EXPECT_TRUE(a.transport.has_dialled(reborn.peer()));
+  }
+}
+
+TEST(Sockets, NamingAnEarlierLifeLosesOnlyThatOne) {
+  Station a;
+  Station b;
+  const Watch present(a.transport, b.peer());
+  a.say(b.peer(), "before");
+  ASSERT_TRUE(run_until({&a, &b}, [&] { return !b.messages.empty(); }));
+  const Peer earlier{b.peer().address, 1};
+  const Watch past(a.transport, earlier);
+  a.say(earlier, "stale");
+  a.say(b.peer(), "after");
+  ASSERT_TRUE(run_until({&a, &b}, [&] { return !a.lost.empty() && b.messages.size() == 2; }));
+  EXPECT_THAT(a.lost, ::testing::Each(earlier));
+  EXPECT_THAT(b.history, ElementsAre("before", "after"));
+  EXPECT_EQ(a.transport.queued_bytes(earlier), 0);
+  EXPECT_EQ(a.sockets->counters().broken_links, 0);
+}
+
+TEST(Sockets, APeerThatHasCalledInIsDialledBackWithoutHarmToItsConnection) {
+  Gate gate;
+  gate.is_open = false;
+  Station a;
+  Station hidden(gate.behind());
+  hidden.say(a.peer(), "hello");
+  ASSERT_TRUE(run_until(gate, {&a, &hidden}, [&] { return !a.messages.empty(); }));
+  const Watch watch(a.transport, hidden.peer());
+  const auto dials_until = [&](const std::function<bool()>& done) {
+    return run_until(gate, {&a, &hidden}, [&] {
+      dynamic_cast<DialsBack&>(a.transport).dial_back(hidden.peer());
+      return done();
+    });
+  };
+  ASSERT_TRUE(dials_until([&] { return gate.turned_away >= 2; }));
+  EXPECT_FALSE(a.transport.has_dialled(hidden.peer()));
+  gate.is_open = true;
+  EXPECT_TRUE(dials_until([&] { return a.transport.has_dialled(hidden.peer()); }));
+  EXPECT_THAT(a.lost, IsEmpty());
 }
 
 TEST(Sockets, ARestartedPeerIsNotToldOfTheBreakThatEndedItsLastLife) {
