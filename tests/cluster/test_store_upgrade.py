@@ -1,6 +1,7 @@
 """What earlier releases stored opens whole, and their users' connection files work."""
 
 import json
+import lzma
 import re
 import shutil
 import signal
@@ -39,7 +40,7 @@ def old_store(tmp_path, commit):
 
 
 @pytest.mark.parametrize("commit", ["cb4f119", "c0a3d64", "9238bc0", "80d3484f", "cd8af6dc", "50b750d0", "919a7fb4",
-                                    "56b48a26", "13e8dba7"])
+                                    "56b48a26", "13e8dba7", "a27296cf"])
 def test_an_old_store_opens_whole(tmp_path, program, commit):
     replicas, ada, facts = old_store(tmp_path, commit)
     held = replicas.records(0)
@@ -88,6 +89,31 @@ def test_an_old_store_opens_whole(tmp_path, program, commit):
         assert ada.ok("run", program("import Rate\nmain = print rate\n")) == "2\n"
         assert json.loads(replicas.ok("user", "list", "--json")) == [
             {"name": "ada", "revoked": False}, {"name": "bob", "revoked": True}]
+    finally:
+        replicas.stop(*replicas.processes, how=signal.SIGKILL)
+
+
+@pytest.mark.parametrize("source", ["folders", "backup"])
+def test_sweeps_of_the_last_release_are_kept_and_go_on(tmp_path, source):
+    """The backup is of the same store, in which 11 rows of `begun` had ended."""
+    replicas, ada, facts = old_store(tmp_path, "a27296cf")
+    try:
+        if source == "backup":
+            packed = Path(__file__).with_name("old_stores") / "a27296cf.backup.xz"
+            (tmp_path / "backup").write_bytes(lzma.decompress(packed.read_bytes()))
+            for number in ALL:
+                shutil.rmtree(replicas.data(number))
+                replicas.ok("restore", tmp_path / "backup", "--data", replicas.data(number))
+        replicas.up(*ALL)
+        if source == "backup":
+            replicas.ok("cluster", "accept-loss")
+        rows = "".join(f"r{row}\n" for row in range(120))
+        wait_for(lambda: ada.call("result", "batched").stdout == rows.encode(), "the finished sweep")
+        assert ada.status("begun")["rows"]["saved"] == 11
+        replicas.ok("cancel", facts["running"])
+        replicas.node()
+        assert ada.ok("result", "--wait", "begun") == rows
+        assert ada.ok("result", SAVED) == "0123456789" * 1700
     finally:
         replicas.stop(*replicas.processes, how=signal.SIGKILL)
 
