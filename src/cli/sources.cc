@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/file.h"
-#include "base/hash.h"
 #include "cli/exit.h"
+#include "packages/folders.h"
 #include "store/limits.h"
 #include "syntax/read_package.h"
 
@@ -34,7 +34,7 @@ store::Program to_program(std::vector<syntax::ModuleFile> modules) {
   return program;
 }
 
-// What stands for the name of the plain folder that is pushed, or in which the file lies: see Note [Seals].
+// Of the folder that is pushed, or in which the file lies: see Note [Plain folders].
 std::string folder_of(const std::filesystem::path& path, const PushedFiles& files) {
   std::filesystem::path folder = absolute(path);
   if (!files.is_folder) {
@@ -43,7 +43,7 @@ std::string folder_of(const std::filesystem::path& path, const PushedFiles& file
       folder = folder.parent_path();
     }
   }
-  return Hash::of(canonical(folder).native()).hex();
+  return packages::name_of_folder(folder);
 }
 
 }  // namespace
@@ -92,7 +92,7 @@ PushedFiles gather_push(const std::filesystem::path& path, const std::vector<std
     files.unread[is_hidden ? library.package + ":" + name : name] = std::move(error);
   }
   files.cabal.set_name(package.library.package);
-  if (package.library.package.empty()) files.cabal.set_folder(folder_of(path, files));
+  if (files.is_folder || package.library.package.empty()) files.cabal.set_folder(folder_of(path, files));
   files.cabal.set_version(package.library.version);
   for (const syntax::CabalBound& bound : package.library.bounds) {
     packages::VersionBound& added = *files.cabal.add_bounds();

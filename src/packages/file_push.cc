@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "packages/bounds.h"
+#include "packages/folders.h"
 #include "syntax/packages.h"
 
 namespace lazuli::packages {
@@ -42,10 +43,11 @@ const Manifest* push_before(Catalogue& catalogue, const std::string& name, const
     if (const Manifest* newest = catalogue.push_of(seal_of(*push)))
       return find(*newest, name) != nullptr ? newest : nullptr;
   }
-  if (push->package().empty() && !seal_of(*push).empty()) {
-    const Manifest* newest = catalogue.push_of(seal_of(*push));
-    if (newest != nullptr && newest->number() > push->number()) return nullptr;
-  }
+  const auto is_later = [&](const std::string& seal) {
+    const Manifest* newest = catalogue.push_of(seal);
+    return newest != nullptr && newest->number() > push->number();
+  };
+  if (push->package().empty() && std::ranges::any_of(seals_of(*push), is_later)) return nullptr;
   // A plain folder whose other modules have all moved away is no package any more.
   bool is_left = push->modules_size() == 1;
   for_each_answered(push->modules(), [&](const Module& module) {
@@ -113,6 +115,7 @@ FilePush complete_push(Catalogue& catalogue, const File& file, const CabalFile& 
     refuse_hidden_imports(*before, file);
     if (cabal.name().empty()) {
       push.cabal = before->cabal();
+      if (!push.cabal.name().empty()) push.cabal.clear_folder();
     } else {
       require_same_package(*before, file, cabal);
     }
@@ -129,7 +132,8 @@ FilePush complete_push(Catalogue& catalogue, const File& file, const CabalFile& 
   }
   if (const std::string seal = seal_of(catalogue.user(), push.cabal); !seal.empty()) {
     const bool is_sealed = before != nullptr && seal_of(before->owner(), before->cabal()) == seal;
-    push.follows.push_back(version_of(seal, is_sealed ? before->number() : 0));
+    for (const std::string& each : seals_of(catalogue.user(), push.cabal))
+      push.follows.push_back(version_of(each, is_sealed ? before->number() : 0));
     // A file that goes to another plain folder's package follows its own folder's seal too. From that the
     // store sees that the package is a guess, and checks it.
     const std::string own_seal = seal_of(catalogue.user(), cabal);

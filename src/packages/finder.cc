@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "packages/folders.h"
 #include "packages/library_names.h"
 #include "syntax/packages.h"
 
@@ -90,11 +91,18 @@ const Manifest* Finder::fixed_with(const std::string& name) const {
 }
 
 const Manifest& Finder::successor_of(const Manifest& push) {
-  if (seal_of(push).empty()) return push;
-  if (const Manifest* fixed = fixed_with(seal_of(push))) return *fixed;
-  const Manifest* newest = catalogue_.push_of(seal_of(push));
-  // A replica of release 0.9.0 or before gives a plain folder no seal.
-  return newest == nullptr || (push.package().empty() && newest->number() < push.number()) ? push : *newest;
+  const std::vector<std::string> seals = seals_of(push);
+  for (const std::string& seal : seals) {
+    if (const Manifest* fixed = fixed_with(seal)) return *fixed;
+  }
+  const Manifest* successor = &push;
+  for_each_answered(seals, [&](const std::string& seal) {
+    const Manifest* newest = catalogue_.push_of(seal);
+    // A replica of release 0.9.0 or before gives a plain folder no seal.
+    if (newest != nullptr && (!push.package().empty() || newest->number() >= successor->number()))
+      successor = newest;
+  });
+  return *successor;
 }
 
 // For a push of a plain folder: see Note [Seals].
@@ -149,7 +157,8 @@ const Manifest* Finder::find(const std::string& importer, const std::string& nam
 // A package with no name is succeeded by a push that has all of its modules, exposed or not.
 bool Finder::may_take_the_place(const Manifest& now, const Manifest& then, const std::string& name) const {
   if (!then.package().empty()) return seal_of(now) == seal_of(then);
-  if (!seal_of(then).empty() && seal_of(now) == seal_of(then)) return true;
+  const std::vector<std::string> seals = seals_of(then);
+  if (std::ranges::find_first_of(seals, seals_of(now)) != seals.end()) return true;
   std::set<std::string_view> kept;
   for (const Module& module : now.modules()) kept.insert(syntax::without_package(module.name()));
   return pins_.contains(name) ||

@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
+#include "packages/folders.h"
 #include "syntax/packages.h"
 
 namespace lazuli::packages {
 
 std::string seal_of(const std::string& owner, const CabalFile& cabal) {
-  if (!cabal.name().empty()) return seal_of(owner, cabal.name());
-  return cabal.folder().empty() ? "" : seal_of(owner, "." + cabal.folder());
+  const std::vector<std::string> seals = seals_of(owner, cabal);
+  return seals.empty() ? "" : seals.back();
 }
 
 std::string seal_of(const Manifest& push) {
@@ -30,7 +31,7 @@ const Module* find_hidden(const Manifest& push, std::string_view name) {
 Versions names_of(const Manifest& push) {
   Versions names;
   for (const Module& module : push.modules()) names[module.name()] = module.version();
-  if (const std::string seal = seal_of(push); !seal.empty()) names[seal] = push.number();
+  for (const std::string& seal : seals_of(push)) names[seal] = push.number();
   return names;
 }
 

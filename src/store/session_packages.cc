@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "packages/file_push.h"
+#include "packages/folders.h"
 #include "packages/library_names.h"
 #include "store/encoding.h"
 #include "store/limits.h"
@@ -45,6 +46,18 @@ std::map<std::string, std::string> new_names(packages::Catalogue& catalogue, con
       names[source.module()] = syntax::with_owner(source.module(), catalogue.user());
   });
   return names;
+}
+
+// Whether the folder was last pushed with no Cabal file: see Note [Plain folders].
+bool was_plain(packages::Catalogue& catalogue, const std::string& folder) {
+  packages::CabalFile none;
+  none.set_folder(folder);
+  bool is_found = false;
+  packages::for_each_answered(packages::seals_of(catalogue.user(), none), [&](const std::string& seal) {
+    const packages::Manifest* last = catalogue.push_of(seal);
+    if (last != nullptr && last->package().empty()) is_found = true;
+  });
+  return is_found;
 }
 
 void rename(Source& source, const std::map<std::string, std::string>& names) {
@@ -140,7 +153,11 @@ Task<std::vector<ModuleVersion>> Session::push(Program package, std::string user
                                                packages::CabalFile cabal, bool only_checks) {
   check_limits(package);
   std::map<std::string, std::string> names;
-  const auto naming = [&](packages::Catalogue& catalogue) { names = new_names(catalogue, package); };
+  const auto naming = [&](packages::Catalogue& catalogue) {
+    names = new_names(catalogue, package);
+    if (!cabal.name().empty() && !cabal.folder().empty() && !was_plain(catalogue, cabal.folder()))
+      cabal.clear_folder();
+  };
   co_await choose(user, std::cref(naming));
   for (Source& source : *package.mutable_sources()) rename(source, names);
   const Source& first = package.sources(0);

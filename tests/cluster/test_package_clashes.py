@@ -1,5 +1,7 @@
 """A job has one whole push of each package, and an import does not move to another package in silence."""
 
+import shutil
+
 import pytest
 
 
@@ -655,6 +657,35 @@ def test_a_module_that_a_plain_folder_has_dropped_is_gone(cluster, plain, printi
     assert cluster.ok("eval", f"--pin={plan}=1", printing(plan)) == "[1]\n"
     cluster.ok("push", program(module_text(kept, 3), folder / f"{kept}.hs"))
     assert cluster.ok("eval", printing(planner)) == "[3]\n"
+
+
+def test_so_is_one_of_a_folder_that_is_moved_and_has_all_its_modules_renamed(cluster, plain, printing, program):
+    old = plain("before", Nail=1, Cobbler="Nail")
+    old.rename(old.with_name("after"))
+    folder = plain("after", Tack=2, Saddler="Tack")
+    assert "Cobbler=1 is stale" in cluster.fails(1, "eval", printing("Cobbler"))
+    assert cluster.ok("eval", "--pin=Cobbler=1", printing("Cobbler")) == "[1]\n"
+    assert "Cobbler=1" in cluster.fails(1, "eval", "--pin=Cobbler=1", printing("Cobbler", "Saddler"))
+    cluster.ok("push", program(module_text("Tack", 3), folder / "Tack.hs"))
+    assert cluster.ok("eval", printing("Saddler")) == "[3]\n"
+    # The file does not bring back the rest of the old push.
+    cluster.ok("push", program(module_text("Nail", 4), folder / "Nail.hs"))
+    assert cluster.ok("eval", printing("Nail", "Saddler")) == "[4,3]\n"
+    assert "Cobbler=1 is stale" in cluster.fails(1, "eval", printing("Cobbler"))
+
+
+def test_so_is_one_of_a_folder_that_gains_a_cabal_file_and_renames_all_modules(cluster, plain, package, printing):
+    plain("weavers", Shuttle=1)
+    folder = package("weavers", Bobbin=2)
+    assert cluster.ok("push", folder) == cluster.ok("push", folder)
+    assert "Shuttle=1 is stale" in cluster.fails(1, "eval", printing("Shuttle"))
+    assert cluster.ok("eval", printing("Bobbin")) == "[2]\n"
+
+
+def test_a_new_folder_does_not_replace_a_deleted_one_whose_inode_it_may_have(cluster, plain, printing):
+    shutil.rmtree(plain("deleted", Potter=1))
+    plain("new", Glaze=2)
+    assert cluster.ok("eval", printing("Potter", "Glaze")) == "[1,2]\n"
 
 
 def test_a_file_is_not_given_to_another_plain_folder_that_has_its_name(cluster, plain, printing):

@@ -16,7 +16,7 @@ Cases user-1 and user-2. Found by the tester who worked as a user, a model.
 | Both | Chosen. A doubt is a refusal, which a pin or a push undoes |
 
 [An earlier entry](unnamed-packages.md) kept such modules, since a push of only the changed ones looks the same. A push has been a whole package since then.
-A folder that is moved and has all its modules renamed at once still cannot be told from a new one.
+A folder that is moved and has all its modules renamed at once [needed a second seal](moved-and-renamed.md).
 
 **Cost.** Two plain folders that share a module's name can no longer both be imported without a pin. A push stores one more record, and a job asks about each module of the plain folders that it uses.
 

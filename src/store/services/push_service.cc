@@ -6,6 +6,7 @@
 #include <set>
 
 #include "packages/bounds.h"
+#include "packages/folders.h"
 #include "packages/library_names.h"
 #include "store/services/user_records.h"
 #include "store/services/version_floor.h"
@@ -68,17 +69,18 @@ ModuleVersions imports_of(const Source& source, const Program& program) {
   return imports;
 }
 
-// For the push's own sources, with which the program begins, and then for its seal. `common` has what their
+// For the push's own sources, with which the program begins, and then for its seals. `common` has what their
 // versions share.
 std::vector<ModuleRecord> records_of(Program program, const Push& push, const ModuleVersion& common) {
   packages::CabalFile meaning = push.cabal();
   for (packages::VersionBound& bound : *meaning.mutable_bounds()) bound.clear_place();
+  if (!meaning.name().empty()) meaning.clear_folder();
   std::string contents = bytes_of(Hash::of(common.owner())) + bytes_of(Hash::of(meaning.SerializeAsString()));
   for (const Source& source : program.sources())
     contents += bytes_of(Hash::of(source.text())) + bytes_of(question_of(source.module(), source.version()));
   for (int i = 0; i < push.sources_size(); ++i) program.mutable_sources(i)->set_version(common.version());
   std::vector<Source> sources(program.sources().begin(), program.sources().begin() + push.sources_size());
-  if (const std::string name = packages::seal_of(common.owner(), push.cabal()); !name.empty()) {
+  for (const std::string& name : packages::seals_of(common.owner(), push.cabal())) {
     Source& seal = sources.emplace_back();
     seal.set_module(name);
     seal.set_version(common.version());
@@ -116,10 +118,11 @@ void add_published(Reply& reply, const ModuleRecord& module) {
 }
 
 // Whether a file's push found its package only by the module's name: the package has no seal, or the file's
-// folder has another. `last` is the name of the push's last record.
-bool is_package_guessed(const std::string& last, const ModuleService::Lock& follows) {
+// folder has another.
+bool is_package_guessed(const ModuleRecord& last, const ModuleService::Lock& follows) {
   return std::ranges::any_of(follows, [&](const ModuleVersion& followed) {
-    return !is_seal(last) || (is_seal(followed.module()) && followed.module() != last);
+    return !is_seal(last.version().module()) ||
+           (is_seal(followed.module()) && !packages::lists(last.package_modules(), followed.module()));
   });
 }
 
@@ -248,7 +251,7 @@ Task<Reply> PushService::reserve(const std::vector<ModuleRecord>& modules,
   co_await modules_.catch_up();
   const uint64_t floor = co_await version_floor(ledger_, quorum_);
   if (is_overtaken(follows)) co_return Reply();
-  const bool is_guess = is_package_guessed(modules.back().version().module(), follows);
+  const bool is_guess = is_package_guessed(modules.back(), follows);
   std::vector<uint64_t> lowest;
   std::vector<ModuleRecord> unchanged;
   for (const ModuleRecord& module : modules) {
