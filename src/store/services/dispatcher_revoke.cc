@@ -7,6 +7,15 @@ namespace {
 
 Task<> tell_success(Task<> task, Future<bool> done) { done.set(co_await succeeds(std::move(task))); }
 
+// A row that has been cancelled alone has an outcome of the same rank, which must stay.
+Task<> write_if_open(Quorum& quorum, std::vector<Record> outcomes) {
+  std::vector<std::string> keys;
+  for (const Record& outcome : outcomes) keys.push_back(outcome.key());
+  const View view = co_await quorum.read_summaries(std::move(keys));
+  std::erase_if(outcomes, [&](const Record& outcome) { return view.records.contains(outcome.key()); });
+  if (!outcomes.empty()) co_await quorum.write(std::move(outcomes));
+}
+
 std::string revocation_of(const JobRecord& job) {
   return fmt::format("the credential of {} was revoked", job.user());
 }
@@ -42,7 +51,7 @@ Task<> Dispatcher::cancel_sweep(Hash id, std::string reason) {
   }
   // A replica that is behind would otherwise read all the rows again at each patrol.
   if (!co_await settle(quorum_, id, std::move(outcome))) co_return end(id);
-  if (!records.empty()) co_await succeeds(quorum_.write(std::move(records)));
+  if (!records.empty()) co_await succeeds(write_if_open(quorum_, std::move(records)));
 }
 
 Task<> Dispatcher::cancel(JobPointer job) {

@@ -32,7 +32,7 @@ std::optional<JobState> JobIndex::Entry::final_state() const {
   const RowCounts counts = row_counts();
   if (counts.saved() == rows) return SAVED;
   // A cancellation that has cancelled no row came after the end, however late it was stored.
-  if (own && (own != CANCELLED || counts.cancelled() > 0)) return own;
+  if (own && (own != CANCELLED || counts.cancelled() > (tally ? tally->cancelled_alone : 0))) return own;
   if (counts.saved() + counts.failed() + counts.cancelled() < rows) return std::nullopt;
   return counts.failed() > 0 ? FAILED : CANCELLED;
 }
@@ -120,10 +120,13 @@ void JobIndex::note_row(Entry& sweep, uint32_t number, const Outcome& outcome) {
   if (tally.rows.size() < number) tally.rows.resize(number);
   const Tally::Row row{static_cast<float>(cpu_seconds_of_all_runs(outcome.stats())),
                        static_cast<uint8_t>(outcome.kind()),
-                       tally.rows[number - 1].was_saved || outcome.kind() == Outcome::SAVED};
+                       tally.rows[number - 1].was_saved || outcome.kind() == Outcome::SAVED,
+                       outcome.kind() == Outcome::CANCELLED && outcome.error() == kCancelledAloneMessage};
   const Tally::Row before = std::exchange(tally.rows[number - 1], row);
   if (before.kind != Outcome::NONE) --tally.by_kind.at(before.kind);
   if (row.kind != Outcome::NONE) ++tally.by_kind.at(row.kind);
+  if (before.was_cancelled_alone) --tally.cancelled_alone;
+  if (row.was_cancelled_alone) ++tally.cancelled_alone;
   if (!before.was_saved) tally.result_bytes += outcome.result().size_bytes();
   sweep.cpu_seconds += row.cpu_seconds - before.cpu_seconds;
 }

@@ -10,11 +10,15 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "store/services/key_index.h"
 
 namespace lazuli::store {
+
+// The error of a row that was cancelled by itself. Any other cancelled row went with its sweep.
+inline constexpr std::string_view kCancelledAloneMessage = "it was cancelled apart from its sweep";
 
 inline JobState state_of(Outcome::Kind kind) {
   if (kind == Outcome::SAVED) return SAVED;
@@ -29,9 +33,11 @@ class JobIndex {
       float cpu_seconds = 0;
       uint8_t kind = Outcome::NONE;
       bool was_saved = false;  // Its result is the same each time, and counts once.
+      bool was_cancelled_alone = false;
     };
     std::vector<Row> rows;
     std::array<uint32_t, kRanksInRound> by_kind{};
+    uint32_t cancelled_alone = 0;
     uint64_t result_bytes = 0;
   };
   struct Entry {

@@ -364,6 +364,7 @@ Task<Reply> JobService::cancel(const net::Identity& identity, Hash id) {
   co_await dispatcher_.await_last_snapshots(id);
   Outcome outcome;
   outcome.set_kind(Outcome::CANCELLED);
+  if (is_row(id)) outcome.set_error(std::string(kCancelledAloneMessage));
   *outcome.mutable_stats() = status_of(id, seen.job.value(), seen.lease, std::nullopt).stats();
   co_await settle(quorum_, id, std::move(outcome));
   co_return co_await report(id, co_await look_up(identity, id), false);

@@ -78,6 +78,26 @@ TEST_F(FinalSteps, SoDoesACancellationThatIsStoredLate) {
   expect_failed_for_its_row(sweep);
 }
 
+TEST_F(FinalSteps, AlsoIfOneOfItsRowsWasCancelledAlone) {
+  const Hash sweep = submit({.rows = 3, .run_ms = 1000, .failing = {2}}, ahead);
+  ASSERT_EQ(world.cancel(row_id(sweep, 3)).state(), CANCELLED);
+  ASSERT_EQ(wait(sweep).state(), FAILED);
+  plant(world, cancellation(sweep));
+  expect_failed_for_its_row(sweep);
+}
+
+TEST_F(FinalSteps, ACancellationThatEndsARowCountsThoughOthersHaveFailedOrWereCancelledAlone) {
+  const Hash sweep = submit({.rows = 3, .run_ms = ToySweep::kEndless}, ahead);
+  world.root_of(row_id(sweep, 1));
+  Outcome failure;
+  failure.set_kind(Outcome::PROGRAM_FAILURE);
+  plant(world, outcome_record(row_id(sweep, 2), 0, failure));
+  world.cancel(row_id(sweep, 3));
+  EXPECT_EQ(world.cancel(sweep).state(), CANCELLED);
+  world.network.run_for(5s);
+  EXPECT_EQ(world.status(sweep).state(), CANCELLED);
+}
+
 TEST_F(FinalSteps, ASavedSweepIsNeverListedAsRunning) {
   world.store.disk(0).room = SimDisk::Room::kLast;
   const net::Address third = world.store.addresses()[2];
