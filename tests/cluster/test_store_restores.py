@@ -144,3 +144,50 @@ def test_backups_that_are_copied_over_the_databases_of_live_folders_are_a_restor
     replicas.up(*ALL)
     assert "results may be lost" in replicas.call("cluster", "nodes").stderr.decode()
     assert replicas.ok("result", kept) == "monday\n"
+
+
+def test_three_whole_folders_that_are_put_back_use_no_version_again_and_admit_no_revoked_user(replicas, program):
+    def push(value):
+        return replicas.ok("push", program(f"module Rate where\nrate = {value} :: Int\n", "Rate.hs"))
+
+    def is_warned():
+        return "results may be lost" in replicas.call("cluster", "nodes").stderr.decode()
+
+    connection = replicas.folder / "ada.conf"
+    replicas.ok("user", "add", "ada", "--output", connection)
+    assert push(1) == "Rate=1\n"
+    replicas.settle()
+    replicas.stop("node", *ALL)
+    for number in ALL:
+        shutil.copytree(replicas.data(number), replicas.folder / f"copy{number}")
+    replicas.up(*ALL)
+    assert push(2) == "Rate=2\n" and not is_warned()
+    replicas.ok("user", "revoke", "ada")
+    replicas.stop(*ALL)
+    for number in ALL:
+        shutil.rmtree(replicas.data(number))
+        shutil.copytree(replicas.folder / f"copy{number}", replicas.data(number))
+    replicas.up(*ALL)
+    assert is_warned()
+    assert "users are refused" in replicas.fails(69, "jobs", "--cluster", connection)
+    assert int(push(3).removeprefix("Rate=")) > 2
+    replicas.ok("cluster", "accept-loss")
+    replicas.stop(*ALL)
+    replicas.up(*ALL)
+    assert not is_warned()
+
+
+def test_folders_that_are_copied_one_at_a_time_or_renamed_together_raise_no_alarm(replicas):
+    job = replicas.save("kept")
+    spare = replicas.folder / "spare"
+    for number in ALL:
+        replicas.stop(number)
+        shutil.copytree(replicas.data(number).rename(spare), replicas.data(number))
+        shutil.rmtree(spare)
+        replicas.up(number)
+    replicas.stop(*ALL)
+    for number in ALL:
+        replicas.replica(number, data=replicas.data(number).rename(replicas.folder / f"moved{number}"))
+    replicas.wait_for_merge(*ALL)
+    assert "results may be lost" not in replicas.call("cluster", "nodes").stderr.decode()
+    assert replicas.ok("result", job) == "kept\n"

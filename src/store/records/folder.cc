@@ -4,11 +4,14 @@
 #include <fcntl.h>
 #include <mntent.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <climits>
 #include <memory>
 
+#include "base/file.h"
+#include "base/file_identity.h"
 #include "store/records/disk.h"
 
 namespace lazuli::store {
@@ -40,6 +43,8 @@ bool is_on_network(std::string_view type) {
   if (constexpr std::string_view kFuse = "fuse."; type.starts_with(kFuse)) type.remove_prefix(kFuse.size());
   return std::ranges::count(kTypes, type) > 0;
 }
+
+fs::path place_of(const fs::path& database) { return database.string() + ".place"; }
 
 bool is_copy(const fs::path& database) {
   // The start of SQLite's header.
@@ -76,6 +81,23 @@ Descriptor claim_folder(const fs::path& folder, const fs::path& mounts) {
       throw Error("cannot sync {}: {}", above.string(), system_reason());
   }
   return claim;
+}
+
+bool is_out_of_place(const fs::path& database) {
+  constexpr size_t kMostBytes = 4096;
+  const std::string identity = identity_of(database);
+  return !identity.empty() && is_there(place_of(database)) &&
+         read_file(place_of(database), kMostBytes) != identity;
+}
+
+void note_place(const fs::path& database) {
+  const std::string identity = identity_of(database);
+  try {
+    if (identity.empty() || (is_there(place_of(database)) && !is_out_of_place(database))) return;
+    save_file(place_of(database), identity, S_IRUSR | S_IWUSR);
+  } catch (const Error&) {
+    unlink(place_of(database).c_str());
+  }
 }
 
 bool is_there(const fs::path& file) {

@@ -32,6 +32,14 @@ inline std::filesystem::path copy_mark_of(const std::filesystem::path& database)
 // write-ahead log, or by being alone in its folder. Opening it ends both, so it must not have been opened.
 void disown_copied_database(const std::filesystem::path& folder);
 
+// Note [Places]
+// Whole folders that are put back have all that the replicas' own had, so only the file system can tell them
+// from a power cut. `store.db.place` has the identity of the database beside it. A database with another has
+// been copied, and may be old. So it counts as refilling, and two such raise the alarm: see loss_alarm.h.
+bool is_out_of_place(const std::filesystem::path& database);
+// If that fails, the database has no place, and is never out of it. It throws nothing.
+void note_place(const std::filesystem::path& database);
+
 bool is_there(const std::filesystem::path& file);
 // A file or a folder. Closing a database's descriptor drops SQLite's locks, so it must not be open.
 void sync_path(const std::filesystem::path& path);

@@ -190,6 +190,11 @@ void Ledger::adopt(Survey found) {
   DiskNote opening_note = note_on_opening(note, opened, note_, random_);
   is_live_ = trace_pedigree(disk_.synced(), opened, salvaged_notes, cluster_, opening_note);
   was_copy_ = disk_.synced().is_copy();
+  // See Note [Places]. A founder's refilling would not count.
+  if (is_live_ && was_copy_ && opened == Opened::kWithRecords) {
+    opening_note.set_past(DiskNote::REFILLING);
+    opening_note.clear_birth();
+  }
   note_ = std::move(opening_note);
   synced_pedigree_ = is_live_ ? note_.pedigree() : Pedigree();
   catalog_ = std::move(found.catalog);

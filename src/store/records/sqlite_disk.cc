@@ -118,6 +118,8 @@ void SqliteDisk::open_table() {
   auto writer = std::make_unique<SqliteTable>(folder_ / kFileName);
   writer->make_shrinkable();
   trapped_bytes_ = writer->trapped_bytes();
+  copied_note_ = is_out_of_place(folder_ / kFileName) ? std::optional(writer->note()) : std::nullopt;
+  if (!copied_note_) note_place(folder_ / kFileName);
   auto check = std::make_unique<StructureCheck>(folder_ / kFileName);
   reader_ = std::make_unique<SqliteTable>(folder_ / kFileName);
   writer_ = std::move(writer);
@@ -294,9 +296,11 @@ Shrinking SqliteDisk::shrink() {
 
 void SqliteDisk::commit(std::span<Write> group) {
   uint64_t trapped_bytes = 0;
+  bool has_own_note = false;
   const Disk::Change change = [&](Table& table) {
     for (const Write& write : group) write.change(table);
     trapped_bytes = writer_->trapped_bytes();
+    has_own_note = copied_note_ && table.note() != *copied_note_;
   };
   std::string reason;
   const auto attempt = [&] { return result_of([&] { writer_->transact(change); }, reason); };
@@ -310,6 +314,10 @@ void SqliteDisk::commit(std::span<Write> group) {
   }
   if (may_lack_room(result)) result = insist(attempt);
   if (result == Result::kSynced) trapped_bytes_ = trapped_bytes;
+  if (result == Result::kSynced && has_own_note) {
+    note_place(folder_ / kFileName);
+    copied_note_.reset();
+  }
   if (result == Result::kBroken) spdlog::error("{}", reason);
   if (result == Result::kFailed) spdlog::warn("cannot write: {}", reason);
   for (Write& write : group) write.result = result;

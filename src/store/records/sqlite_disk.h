@@ -73,6 +73,8 @@ class SqliteDisk : public Disk {
   std::thread thread_;
   std::atomic<uint64_t> trapped_bytes_ = 0;  // After the last commit.
   bool has_failed_to_shrink_ = false;        // Since then. Only the writing thread uses it.
+  // Likewise. The note that it came with, until a later one says that it was out of place.
+  std::optional<std::string> copied_note_;
 
   std::mutex mutex_;
   std::condition_variable changed_;

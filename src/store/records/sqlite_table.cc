@@ -337,7 +337,7 @@ std::string SqliteTable::companion() {
   return is_there(file) ? read_file(file, kPageBytes) : std::string();
 }
 
-bool SqliteTable::is_copy() { return is_there(copy_mark_of(file_)); }
+bool SqliteTable::is_copy() { return is_there(copy_mark_of(file_)) || is_out_of_place(file_); }
 
 void SqliteTable::set_companion(std::string_view bytes) {
   save_file(companion_of(file_), bytes, S_IRUSR | S_IWUSR);
