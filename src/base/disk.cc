@@ -12,13 +12,12 @@
 #include <cstdlib>
 #include <utility>
 
+#include "base/spare_disk.h"
+
 namespace lazuli {
 namespace {
 
 constexpr size_t kBlockBytes = 4096;
-// What is left for others, such as a replica: a tenth of the file system, up to this.
-constexpr size_t kMostReservedBytes = size_t{8} << 30;
-constexpr size_t kReservedParts = 10;
 
 // `call` is pread or pwrite.
 bool transfer(auto call, const Descriptor& file, auto* data, size_t bytes, size_t offset) {
@@ -29,10 +28,6 @@ bool transfer(auto call, const Descriptor& file, auto* data, size_t bytes, size_
     done += count;
   }
   return true;
-}
-
-size_t reserved_bytes(const struct statfs& system) {
-  return std::min(system.f_blocks * system.f_frsize / kReservedParts, kMostReservedBytes);
 }
 
 // What a run could take if it were alone.

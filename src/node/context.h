@@ -14,6 +14,7 @@
 #include "node/block_exchange.h"
 #include "node/core_shares.h"
 #include "node/data_cache.h"
+#include "node/disk_room.h"
 #include "node/free_memory.h"
 #include "node/worker_link.h"
 #include "policy/waves.h"
@@ -45,6 +46,7 @@ struct Settings {
   std::function<FreeMemory()> free_memory;
   std::function<size_t()> resident_bytes;                  // With its workers. Likewise.
   std::function<size_t(Duration most_age)> lacking_bytes;  // As in FreeMemory. Likewise.
+  DiskRoom::Gauge spare_disk;                              // Likewise.
   uint64_t machine_id = 0;                                 // The same for all nodes under one kernel.
   size_t machine_cores = SIZE_MAX;                         // Divided by the number of evaluators.
   size_t large_job_nodes = sched::Roster::kLarge;          // Above it, common values go along open links.
@@ -71,6 +73,7 @@ struct Context {
   sched::Clock& clock;
   CoreShares& cores;
   Workshop& workshop;
+  DiskRoom& disk_room;
   // What other jobs leave a run of the node's memory.
   std::function<size_t(RunId)> room_bytes;
   // Has the jobs that are older than a run measure themselves, and tells whether all have. See Note

@@ -338,11 +338,12 @@ void Job::load(Time now) {
   const std::string name = Hash::from_bytes(spec_.job()).hex();
   if (root_of_ && store::is_row(*root_of_))
     worker_ = context_.workshop.hire_again(kin_of(spec_), relay_, name);
+  const size_t allowed_bytes = disk_allowance(
+      spec_.limits().memory_bytes(), context_.settings.memory_limit_bytes, context_.settings.disk_bytes);
+  const size_t disk_bytes = context_.disk_room.begin_run(spec_.job(), allowed_bytes, now);
+  if (disk_bytes < allowed_bytes) own_counters_["disks_outgrown"] = 1;
   if (!worker_)
-    worker_ = context_.workshop.hire(
-        relay_, name, most_resident_bytes(context_.settings),
-        disk_allowance(spec_.limits().memory_bytes(), context_.settings.memory_limit_bytes,
-                       context_.settings.disk_bytes));
+    worker_ = context_.workshop.hire(relay_, name, most_resident_bytes(context_.settings), disk_bytes);
   context_.cores.set_worker(run_, worker_.get());
   order(start_order(room_bytes_ = context_.room_bytes(run_)), now);
   gathering_.loading().begin(now);

@@ -84,6 +84,8 @@ class Job {
   [[nodiscard]] const std::optional<Hash>& root_of() const { return root_of_; }
   [[nodiscard]] const wire::Spec& spec() const { return spec_; }
   [[nodiscard]] Time start() const { return tree_.start(); }
+  // As its worker last counted.
+  [[nodiscard]] const store::Stats& own_stats() const { return tally_.stats(); }
   // Of all evaluators.
   [[nodiscard]] Duration busy_time() const { return busy_; }
   [[nodiscard]] size_t used_bytes() const { return is_running() ? memory_.used_bytes() : 0; }

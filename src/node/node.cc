@@ -40,6 +40,7 @@ Node::Node(net::Transport& transport, Settings settings, sched::Clock& clock, Wo
                clock,
                cores_,
                workshop,
+               disk_room_,
                [this](RunId run) { return room_for(*jobs_.at(run)); },
                std::bind_front(&Node::measure_older, this),
                std::bind_front(&Node::are_older_measured, this),
@@ -219,7 +220,8 @@ Time Node::step(Time now) {
   for (const auto& [run, job] : jobs_) next = std::min(next, job->serve(now));
   next = std::min({next, cores_.step(now), sweeper_.step(now), spare_sweeper_.step(now)});
   next = std::min(next, store_.step(now));
-  remove_finished_jobs();
+  remove_finished_jobs(now);
+  next = std::min(next, disk_room_.step(now));
   if (is_draining_ && !does_a_job_owe_snapshot()) hand_over_.begin(keeper_.tended_jobs());
   next = std::min({next, vault_.next_poll(now), spare_vault_.next_poll(now)});
   const bool is_any_due =
@@ -238,7 +240,10 @@ void Node::tell_of_crash(const store::Crash& crash) {
   for (const net::Address& replica : settings_.replicas) rpc.notify(net::Peer::any_at(replica), request);
 }
 
-void Node::remove_finished_jobs() {
+void Node::remove_finished_jobs(Time now) {
+  for (const auto& [run, job] : jobs_) {
+    if (job->is_over()) note_use_of_disk(*job, now);
+  }
   std::erase_if(jobs_, [&](const auto& entry) {
     const auto& [run, job] = entry;
     if (!job->is_over()) return false;

@@ -68,7 +68,7 @@ class Node : public net::Process, private store::NodeLink::Listener {
   // Leaves the job's earlier runs. Returns false if there is a later one.
   bool make_way(const std::string& job, uint64_t attempt, Time now);
   Job& add(RunId run, std::unique_ptr<Job> job);
-  void remove_finished_jobs();
+  void remove_finished_jobs(Time now);
   [[nodiscard]] bool does_a_job_owe_snapshot() const;
 
   // These are in node_room.cc. The first also tells the job whether it is crowded.
@@ -77,6 +77,7 @@ class Node : public net::Process, private store::NodeLink::Listener {
   void measure_older(RunId run, Time now);
   [[nodiscard]] bool are_older_measured(RunId run) const;
   [[nodiscard]] std::vector<store::NodeState::Tenant> tenants() const;
+  void note_use_of_disk(const Job& ended, Time now);
 
   Settings settings_;
   net::Transport& transport_;
@@ -92,6 +93,7 @@ class Node : public net::Process, private store::NodeLink::Listener {
   Sweeper spare_sweeper_{spare_vault_, store_, transport_.self().incarnation.low};
   HandOver hand_over_{vault_.is_shared() ? spare_vault_ : vault_, partners_};
   CoreShares cores_;
+  DiskRoom disk_room_{settings_.spare_disk};
   Context context_;
   std::map<RunId, std::unique_ptr<Job>> jobs_;
   std::map<Hash, RootJob*> roots_;

@@ -1,9 +1,10 @@
-// How a node shares its memory between its jobs: see Note [Room] in store/services/job_queue.h.
+// How a node shares its memory and its disk between its jobs: see Note [Room] and Note [Usual room].
 #include <algorithm>
 #include <ranges>
 #include <utility>
 
 #include "node/node.h"
+#include "store/encoding.h"
 
 namespace lazuli::node {
 namespace {
@@ -100,6 +101,18 @@ std::vector<store::NodeState::Tenant> Node::tenants() const {
     tenants.back().set_bytes(std::exchange(unlisted_bytes, 0));
   }
   return tenants;
+}
+
+void Node::note_use_of_disk(const Job& ended, Time now) {
+  if (store::counter(ended.own_stats(), "disks_full") == 0) return;
+  const auto has_spilled = [&](const auto& other) {
+    return other->spec().job() != ended.spec().job() &&
+           store::counter(other->own_stats(), "disk_bytes_written") +
+                   store::counter(other->own_stats(), "disks_full") >
+               0;
+  };
+  disk_room_.on_refused_run(ended.spec().job(), std::ranges::any_of(jobs_ | std::views::values, has_spilled),
+                            now);
 }
 
 }  // namespace lazuli::node

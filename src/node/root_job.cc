@@ -527,6 +527,9 @@ void RootJob::explain_losses(store::Stats& stats) const {
   if (director_.has_lost_inheritance())
     log.insert(0,
                "lazuli: the job can use none of the snapshots that it was to resume, and starts from main\n");
+  if (store::counter(stats, "disks_outgrown") > 0)
+    log +=
+        "lazuli: the job kept filling a node's disk by itself, so it may spill less than --node-disk there\n";
   if (stats.repairs() > 0 && store::counter(stats, "peers_lost") > 0)
     log += "lazuli: a node or a link was lost, so some of the job's work was done again\n";
 }

@@ -13,6 +13,7 @@
 #include "base/freed_pages.h"
 #include "base/memory.h"
 #include "base/memory_reserve.h"
+#include "base/spare_disk.h"
 #include "net/stop_signals.h"
 #include "node/crash_record.h"
 #include "node/node.h"
@@ -110,6 +111,7 @@ Settings make_settings(const NodeOptions& options, const store::Crash& previous_
           .resident_bytes = own_bytes,
           .lacking_bytes = [gauge = std::make_shared<MemoryGauge>(own_bytes)](
                                Duration most_age) { return (*gauge)(most_age).lacking_bytes(); },
+          .spare_disk = [folder = options.data_dir] { return spare_bytes(folder); },
           // Not its address, since containers have their own, and share the memory.
           .machine_id = kills.boot(),
           .machine_cores = std::max<size_t>(options.usable_cores / options.threads, 1),

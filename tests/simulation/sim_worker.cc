@@ -42,6 +42,7 @@ void SimWorker::fill_disk() {
 }
 
 void SimWorker::free_disk() {
+  if (!writable_file_.valid()) return;
   LAZULI_CHECK(dup2(std::exchange(writable_file_, {}).get(), disk_file_) == disk_file_);
 }
 

@@ -31,6 +31,7 @@ class SimWorker : public node::WorkerLink, private worker::Seam {
   // Between these two, every write fails.
   void fill_disk();
   void free_disk();
+  [[nodiscard]] size_t spilled_bytes() const { return disk_.allowance_bytes() - disk_.room_bytes(); }
   // What has been written so far becomes zeros.
   void damage_disk() const;
 

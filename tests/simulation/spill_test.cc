@@ -27,10 +27,12 @@ class Spilling : public testing::Test {
                                  .settings = {.evaluators = 2,
                                               .memory_limit_bytes = memory_bytes_,
                                               .disk_bytes = disk_bytes,
+                                              .spare_disk = [this] { return spare_bytes(); },
                                               .snapshots = {.vault = vault_.options(), .interval = interval_},
                                               .nursery_bytes = 64 << 10,
                                               .safe_points_per_run = 500},
                                  .slice = slice_};
+    nodes_ = nodes;
     cluster_ = std::make_unique<Cluster>(1, options, *program_);
     cluster_->submit(limits_);
   }
@@ -48,6 +50,22 @@ class Spilling : public testing::Test {
       return false;
     });
     for (SimWorker* worker : cluster_->node(node)->workers()) worker->free_disk();
+  }
+  // The nodes share one disk, which refuses their writes once they have taken `room_bytes_`.
+  bool run_on_shared_disk(Duration time) {
+    return cluster_->run_until_answered(cluster_->network().now() + time, [&] {
+      spilled_bytes_ = 0;
+      for (SimWorker* worker : workers()) spilled_bytes_ += worker->spilled_bytes();
+      for (SimWorker* worker : workers()) spare_bytes() == 0 ? worker->fill_disk() : worker->free_disk();
+      return false;
+    });
+  }
+  [[nodiscard]] size_t spare_bytes() const { return room_bytes_ - std::min(room_bytes_, spilled_bytes_); }
+  std::vector<SimWorker*> workers() {
+    std::vector<SimWorker*> all;
+    for (size_t node = 0; node < nodes_; ++node)
+      std::ranges::copy(cluster_->node(node)->workers(), std::back_inserter(all));
+    return all;
   }
   // Runs until it has spilled so much.
   SimWorker* find_root_after(size_t bytes) {
@@ -76,6 +94,9 @@ class Spilling : public testing::Test {
   }
 
   store::JobLimits limits_;
+  size_t nodes_ = 0;
+  size_t room_bytes_ = 1024 * kMiB;
+  size_t spilled_bytes_ = 0;
   Duration interval_ = 1h;
   size_t memory_bytes_ = 2 * kMiB;
   Duration slice_ = 1ms;
@@ -350,6 +371,28 @@ TEST_F(Spilling, AJobWaitsForAsLongAsItsDiskIsFullAndItsTimeLimitStandsStill) {
   keep_disk_full(0, 10min);
   EXPECT_THAT(log(), HasSubstr("disk was full"));
   expect_right_answer();
+}
+
+TEST_F(Spilling, SoItDoesIfAnotherProgramHasTakenTheRoomThatTheDiskUsuallyHas) {
+  start(1, 16 * kMiB, {"forM", "350", "2"});
+  root_after(0);
+  room_bytes_ = kMiB / 2;
+  EXPECT_FALSE(run_on_shared_disk(15min));
+  room_bytes_ = 1024 * kMiB;
+  ASSERT_TRUE(run_on_shared_disk(1h));
+  expect_right_answer();
+}
+
+TEST_F(Spilling, AJobThatKeepsFillingADiskByItselfFails) {
+  for (const auto& [nodes, room_bytes] : {std::pair<size_t, size_t>{1, kMiB}, {1, 0}, {3, kMiB}}) {
+    cluster_.reset();
+    room_bytes_ = room_bytes;
+    spilled_bytes_ = 0;
+    start(nodes, 64 * kMiB, {"forM", "3500", "2"});
+    ASSERT_TRUE(run_on_shared_disk(20min)) << nodes << " nodes, " << room_bytes;
+    EXPECT_THAT(cluster_->answer().error, HasSubstr("out of memory"));
+    EXPECT_THAT(log(), HasSubstr("kept filling a node's disk"));
+  }
 }
 
 TEST_F(Spilling, ItsTimeLimitStandsStillWhileAPeerIsCutOffToo) {

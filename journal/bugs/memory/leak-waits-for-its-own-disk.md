@@ -1,11 +1,23 @@
-# A leak waits for ever for a disk that it fills itself
+# A leak waited for ever for a disk that it filled itself
 
-Found by the author of [room by age](../../room-by-age.md) and by the tester of that change, models. **Open.** 0.9.0 did not have it.
+Found by the author of [room by age](../../room-by-age.md) and by the tester of that change, models. 0.9.0 did not have it.
 
-**How it shows.** The disk has less free than the allowances of the machine's nodes together, and a job leaks. It fills the disk, waits, and starts again each minute. Its time limit stands still, and it keeps its age, so it crowds younger jobs.
+**How it showed.** The disk had less free than the allowances of the machine's nodes together, and a job leaked. It filled the disk, waited, and started again each minute. Its time limit stood still.
 
-**Cause.** A job now waits for a full disk for as long as that lasts, where 0.9.0 failed it after five tries. A run knows only its own file, so the same job's file on a sibling node counts as another's.
+**Cause.** A job waits for a full disk for as long as that lasts, where 0.9.0 failed it after five tries. Every refusal within `--node-disk` passed for a fault.
 
-**Why the change stays.** The old bound failed healthy jobs for good during a passing fault. This one shows in `status`, and `cancel`, `--memory` or `--cpu-limit` ends it.
+**Fix.** The node measures what its disk usually has to spare. After five runs that had that room and filled it alone, it lowers the job's allowance to fit, and the job ends as on a small disk. See Note [Usual room].
 
-**To try.** Count a job's files on all nodes of a machine as its own, and take the room that was free when the run began as its allowance, if nothing else has grown since. It has no test yet: the simulator's nodes do not share a disk.
+| Option | Verdict |
+| --- | --- |
+| Five tries, as in 0.9.0 | It fails healthy jobs during a fault of five minutes |
+| The room at the run's start is its allowance | A run that starts during a fault would fail |
+| The usual room, over the machine's nodes, is every run's allowance | It shrinks every job's disk, and a job's own snapshots would bring the wait back |
+| The root overlooks `disks_full` | Peers that refuse deposits make it wait too. A lower allowance ends both, and lets leaner runs try |
+
+**What remains.** A leak still waits if another job has spilled on the node, or if the disk has lost a quarter of its room within a day, also to the job's own snapshots. Both look like faults, and a wait can be undone.
+A healthy job fails, as in 0.9.0, if the disk has been full ever since its node started, or for the day before the job met it.
+
+**Cost.** A `statfs` each minute, and each second while a job is watched.
+
+**Tests.** `Spilling.AJobThatKeepsFillingADiskByItselfFails`, and `Spilling.SoItDoesIfAnotherProgramHasTaken*` for the fault.
