@@ -3,7 +3,6 @@
 
 #include <random>
 
-#include "simulation/known_bug.h"
 #include "simulation/shared_cluster.h"
 
 namespace lazuli::simulation {
@@ -74,6 +73,17 @@ TEST(Sharing, AJobThatSpreadsLeavesAFullNodeOutUntilItHasRoom) {
   cluster.network().run_for(10s);
   EXPECT_EQ(cluster.status(job).progress().nodes_working(), 3);
   EXPECT_EQ(cluster.state_within(job, 10min), SAVED);
+}
+
+TEST(Sharing, AJobWhoseSnapshotNeedsAFullNodeWaitsForItOnlyForAWhile) {
+  SharedCluster cluster(2);
+  cluster.start({.kib = percent(85), .before = 15, .during = kForever});
+  const Tenant parallel{.user = "bob", .kib = percent(60), .during = 30, .sparks = 2};
+  const Hash job = cluster.submit(parallel);
+  ASSERT_EQ(cluster.state_within(job, 10min), SAVED);
+  cluster.expect_right_answer(job, parallel);
+  EXPECT_THAT(cluster.status(job).stats().log(),
+              testing::HasSubstr("started again, because it ran out of memory without the nodes"));
 }
 
 TEST(Sharing, AJobThatWaitsForRoomHoldsUpNoSweep) {
@@ -147,12 +157,18 @@ class Crowd : public testing::TestWithParam<uint64_t> {
         return cluster_.network().heal();
     }
   }
+  // The endless job has no sparks, but after a fault it has an empty worker on every node.
+  bool is_idle(size_t node) {
+    return std::ranges::all_of(cluster_->node(node)->node().jobs(), [](const auto& entry) {
+      return entry.second->spec().user() == "first" && !entry.second->is_root();
+    });
+  }
   void run_a_second() {
     cluster_.network().run_for(1s);
     for (size_t node = 0; node < kNodes; ++node) {
       seconds_over_[node] = cluster_.live_kib(node) > kMostKib ? seconds_over_[node] + 1 : 0;
       EXPECT_LE(seconds_over_[node], 2) << "node " << node << " stays over its limit";
-      seconds_idle_[node] = cluster_->node(node)->workers().empty() ? seconds_idle_[node] + 1 : 0;
+      seconds_idle_[node] = is_idle(node) ? seconds_idle_[node] + 1 : 0;
     }
   }
 
@@ -183,17 +199,14 @@ TEST_P(Crowd, EveryJobThatFitsAloneIsSavedAndNoneWaitsBesideAnIdleNode) {
       const store::JobStatus status = cluster_.status(job);
       const std::string name = testing::PrintToString(tenant.arguments());
       ASSERT_NE(status.state(), FAILED) << name << status.error();
-      ASSERT_FALSE(status.state() == QUEUED && std::ranges::max(seconds_idle_) > kMostIdleSeconds) << name;
+      ASSERT_FALSE(status.state() == QUEUED && std::ranges::max(seconds_idle_) > kMostIdleSeconds)
+          << name << status.stats().log();
       if (status.state() != SAVED) continue;
       if (tenant.rows == 0) cluster_.expect_right_answer(job, tenant);
       unfinished.erase(job);
     }
   }
-  if (GetParam() == 2 || GetParam() == 4) {
-    KNOWN_BUG(EXPECT_EQ(unfinished.size(), 0), "unfinished.size()");
-  } else {
-    EXPECT_EQ(unfinished.size(), 0);
-  }
+  EXPECT_EQ(unfinished.size(), 0);
 }
 
 }  // namespace

@@ -1,12 +1,15 @@
-# A crowded parallel job stays queued beside empty nodes
+# A crowded parallel job stayed queued beside empty nodes
 
-Found by the seeded crowd, once two seeds that had been dropped were run again. **Open.** It is of the kind of strain-5, whose own script passes.
+Found by the seeded crowd, once two seeds that had been dropped were run again. It is of the kind of strain-5.
 
-**How it shows.** An older job holds 60% of one of four nodes for ever. Some jobs with sparks that it has crowded out are still queued 30 virtual minutes later, while three nodes are empty. One such job needs only 154 KiB.
+**How it showed.** An older job held 60% of one of four nodes for ever. Jobs with sparks that it had crowded out were still queued 30 virtual minutes later, while three nodes were empty.
 
-**Cause, as guessed.** A restored run that runs out of memory without the full nodes [waits for all of them](runs-without-the-full-nodes.md), though without its sparks it would fit. That keeps its snapshots, and is what 0.9.0 did.
-It does not explain the small job, which may wait behind another of its user's. Removing the rule for runs that had to take the full nodes changed nothing.
+**Cause.** A restored run that ran out of memory without the full nodes [waited for all of them](runs-without-the-full-nodes.md), without bound. But that shows only that its snapshot does not fit, and not that the job needs them.
+A trace of every run's end showed this for all six stuck jobs of the two seeds, also for the one of 154 KiB.
 
-**To try.** A run without sparks from `main`, before the wait, if little work is saved.
+**Fix.** Such a job waits for a quarter of its work, and at least 10 s. If a node is still full then, it starts from `main`, and goes on to its leaner runs. Only the leanest run from `main` leads to a wait without bound.
+Starting from `main` at once would throw away a week's work for a neighbour of a minute. The quarter is that of a wait for a snapshot's machines.
 
-**Test.** `Crowd.EveryJobThatFitsAloneIsSavedAndNoneWaitsBesideAnIdleNode`, expected to fail for the seeds 2 and 4. Its check for idle nodes counts a node as busy if the endless job has a worker there, which is always.
+**Cost.** A job that does need the full node loses its snapshots if that stays full for so long.
+
+**Tests.** `Sharing.AJobWhoseSnapshotNeedsAFullNode*`, and `Crowd.EveryJobThatFitsAlone*`. Its check for idle nodes took the endless job's empty workers for work. Without those it failed for both seeds.

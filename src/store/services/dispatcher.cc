@@ -183,6 +183,7 @@ void Dispatcher::tell_queue(const Job& job) {
   if (job.root) queue_.on_start(job.id, job.root->lease, now());
   if (!job.root || job.root->lease.is_over())
     queue_.put_back(job.id, job.root ? job.root->lease.needed_bytes() : 0);
+  if (job.root) limit_wait_for_full_nodes(job.id, job.root->lease);
 }
 
 // The lease's root has been heard to run. It replaces any earlier one.

@@ -176,6 +176,8 @@ class Dispatcher {
   // In dispatcher_room.cc.
   uint64_t next_first_start();
   void tell_of_freed_nodes(Job& job);
+  void limit_wait_for_full_nodes(const Hash& id, const Lease& lease);
+  void note_end_of_wait(const Hash& id, Lease& next) const;
   Task<> end_turn(JobPointer job);
 
   void tell_breadth(Job& job, double breadth);

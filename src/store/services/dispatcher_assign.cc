@@ -331,6 +331,7 @@ Lease Dispatcher::next_lease(const Job& job) const {
     lease.clear_has_made_way();
     lease.clear_awaits_nodes();
     lease.set_troubles(lease.troubles() + old.report.progress().troubles());
+    note_end_of_wait(job.id, lease);
     lease.set_rollbacks(lease.rollbacks() + (lease.goes_back() ? 1 : 0));
     if (old.report.progress().is_excused()) lease.set_is_excused(true);
     if (old.report.progress().was_narrow()) lease.set_was_narrow(true);

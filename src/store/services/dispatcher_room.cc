@@ -2,10 +2,16 @@
 #include "store/services/dispatcher.h"
 
 namespace lazuli::store {
+namespace {
+
+constexpr uint64_t kStartsPerMs = 1000;
+// No snapshot is excused so many: see Note [Troubles].
+constexpr uint32_t kTroublesOfVainWait = 3;
+
+}  // namespace
 
 // Modulo 3 it is this replica, as an attempt is. A wrong clock only changes which job gives way.
 uint64_t Dispatcher::next_first_start() {
-  constexpr uint64_t kStartsPerMs = 1000;
   last_first_start_ = std::max(last_first_start_ + 1, clock_.unix_ms() * kStartsPerMs);
   return last_first_start_ * kReplicas + peers_.self();
 }
@@ -32,6 +38,26 @@ void Dispatcher::tell_of_freed_nodes(Job& job) {
   }
   root.full_nodes = std::move(still_full);
   if (request.update_root().freed_nodes_size() > 0) rpc_.notify(root.node, request);
+}
+
+// The work in its snapshots has taken no longer than its age, nor than its processor time.
+void Dispatcher::limit_wait_for_full_nodes(const Hash& id, const Lease& lease) {
+  constexpr Duration kLeastWait = 10s;
+  constexpr int kWorkPerWait = 4;
+  if (!lease.is_over() || !lease.awaits_nodes() || !lease.needs_every_node() || !lease.goes_back()) return;
+  const uint64_t unix_ms = clock_.unix_ms();
+  const std::chrono::milliseconds age(unix_ms -
+                                      std::min(unix_ms, lease.first_start() / kReplicas / kStartsPerMs));
+  const Duration work =
+      std::chrono::duration_cast<Duration>(std::min(seconds(age), cpu_seconds_of_all_runs(lease)) * 1s);
+  queue_.limit_wait(id, now() + std::max(kLeastWait, work / kWorkPerWait));
+}
+
+// If the full nodes had no room in time, the job leaves its snapshots.
+void Dispatcher::note_end_of_wait(const Hash& id, Lease& next) const {
+  if (!next.needs_every_node() || queue_.needs_every_node(id)) return;
+  next.clear_needs_every_node();
+  next.set_troubles(next.troubles() + kTroublesOfVainWait);
 }
 
 // It is as if the job were held, and released at once, but its limits start again. The store cannot tell how

@@ -126,6 +126,7 @@ void JobQueue::on_start(const Hash& id, const Lease& lease, Time now) {
   job.first_start = lease.first_start();
   job.needed_bytes = std::max(job.needed_bytes, lease.needed_bytes());
   job.needs_every_node = lease.needs_every_node();
+  job.waits_until = kNever;
   job.awaits_nodes = lease.awaits_nodes();
   job.turns = lease.turns();
   job.doubted_since.reset();
@@ -351,6 +352,7 @@ void JobQueue::admit(const User& user, const Tenancy& tenancy, Time now) {
     if (std::exchange(priority, job.priority) != job.priority) room = room_for(user, job.priority, now);
     if (admitted >= room) return;
     if (awaits_nodes(place.id)) continue;
+    if (now >= job.waits_until && lacks_a_node(job)) job.needs_every_node = false;
     Kin& kin = kin_by_program[job.program];
     const Fit fit = kin.has_doubted ? Fit::kNot : fit_of(job, tenancy);
     job.doubted_since = fit == Fit::kMay ? std::optional(job.doubted_since.value_or(now)) : std::nullopt;

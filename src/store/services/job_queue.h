@@ -36,6 +36,8 @@
 //     The doubted jobs of one program are tried one by one, and less often the more of them have run short.
 //   - A run of a job that has run short leaves out the nodes that are *full*: older jobs leave it too little
 //     there. It gets each back once that has room. If it runs out of memory without them, it waits for all.
+//     Only the leanest run from `main` shows that it needs them. After a run from a snapshot it waits for a
+//     quarter of the work that it would lose, and then starts from `main` without them.
 //
 // Note [Making way]
 // A row is old once it has had twice the time that its sweep's rows have lately taken. Then the next may
@@ -75,6 +77,8 @@ class JobQueue {
   void on_report(const Hash& id, const Stats& stats, const Progress& progress);
   // It waits again. It has shown, by running short, that it needs this much on a node, unless that is 0.
   void put_back(const Hash& id, uint64_t needed_bytes);
+  // After that time, a job that has been put back stops waiting for every node, if one is still full.
+  void limit_wait(const Hash& id, Time until) { jobs_.at(id).waits_until = until; }
   // `saved` has the counters of a job that ran to its end.
   void remove(const Hash& id, const std::optional<Stats>& saved);
 
@@ -94,6 +98,7 @@ class JobQueue {
   [[nodiscard]] bool awaits_nodes(const Hash& id) const {
     return are_nodes_away_ && jobs_.at(id).awaits_nodes;
   }
+  [[nodiscard]] bool needs_every_node(const Hash& id) const { return jobs_.at(id).needs_every_node; }
   [[nodiscard]] bool may_start(const Hash& id) const { return admitted_.contains(id); }
   // Those that have started or may start.
   [[nodiscard]] std::set<Hash> active() const;
@@ -159,6 +164,7 @@ class JobQueue {
     bool needs_every_node = false;
     bool awaits_nodes = false;
     uint32_t turns = 0;
+    Time waits_until = kNever;  // For every node.
     std::optional<Time> doubted_since;
     std::optional<Start> start;
   };
@@ -220,6 +226,8 @@ class JobQueue {
   [[nodiscard]] static uint64_t room_bytes(const Job& job, const NodeState& node);
   // No more than a job could have anywhere.
   [[nodiscard]] uint64_t attainable(const Job& job, uint64_t bytes) const;
+  // Whether it needs every node, and one is full.
+  [[nodiscard]] bool lacks_a_node(const Job& job) const;
   [[nodiscard]] Fit fit_of(const Job& job, const net::Peer& node, const Tenancy& tenancy) const;
   [[nodiscard]] Fit fit_of(const Job& job, const Tenancy& tenancy) const;
 

@@ -68,12 +68,16 @@ JobQueue::Fit JobQueue::fit_of(const Job& job, const net::Peer& node, const Tena
   return bytes <= room_beside(others_bytes, state.memory_bytes()) ? Fit::kShould : Fit::kMay;
 }
 
-JobQueue::Fit JobQueue::fit_of(const Job& job, const Tenancy& tenancy) const {
-  if (guessed_bytes(job) == 0) return Fit::kShould;
+bool JobQueue::lacks_a_node(const Job& job) const {
   const auto is_full = [&](const NodeState& node) {
     return room_bytes(job, node) < std::min(attainable(job, job.needed_bytes), node.memory_bytes());
   };
-  if (job.needs_every_node && std::ranges::any_of(nodes_ | std::views::values, is_full)) return Fit::kNot;
+  return job.needs_every_node && std::ranges::any_of(nodes_ | std::views::values, is_full);
+}
+
+JobQueue::Fit JobQueue::fit_of(const Job& job, const Tenancy& tenancy) const {
+  if (guessed_bytes(job) == 0) return Fit::kShould;
+  if (lacks_a_node(job)) return Fit::kNot;
   // One that has not run short leaves no node out.
   const bool uses_all = job.needed_bytes == 0 && guess_for(job).spreads;
   Fit best = Fit::kNot;
