@@ -46,7 +46,8 @@ These cited commits are no longer in the repository: 070e5a6b, 09292ce0, 0add28a
 | [Scaling](scaling.md) | What stopped 1,000 nodes on one machine: where sparks run, and kept work |
 | [Many machines](many-machines.md) | A roster that is not sent, and what 16, 64 and 300 machines showed |
 | [Call stacks](call-stacks.md) | The dictionary of `HasCallStack` is the stack |
-| [Stored data by recipe](stored-data-by-recipe.md) | Packets carry the thunk that reads a file, and cold nodes fetch chunks down the job's tree |
+| [Stored data by recipe](stored-data-by-recipe.md) | Packets carry the thunk that reads a file, and reads in pieces go down the job's tree |
+| [Spreading stored data](spreading-stored-data.md) | Neighbours trade different chunks, jobs map the node's sealed copy, and snapshots only name it |
 | [Early exits](early-exits.md) | A function's first tests move to its callers, and a cut-off makes no list below it |
 | [A level against MPI](a-level-against-mpi.md) | Where a level's seconds go, and the hidden round trips |
 | [Hints](hints.md) | What each is worth on the shape that it was made for |

@@ -1,6 +1,6 @@
 # Stored data travels as the thunk that reads it
 
-**Status:** in use. One copy for all the jobs of a node is designed below, and not built.
+**Status:** in use. Whole files now [spread between neighbours and are mapped](spreading-stored-data.md), which did steps 1 and 2 of the design below, and the first of what was to do next.
 
 ## The problem
 

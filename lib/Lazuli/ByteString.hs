@@ -91,15 +91,21 @@ rawFile path = fileChunks path >>= \first -> pure $! whole (wholeFile first)
 
 foreign import prim "NoteFile" noteFile :: Bytes -> a -> Bytes
 
--- | Each chunk is copied to its place as it comes, so the file is in memory once. It may have changed its size.
+-- | Stored data is mapped, if the node has a copy. Otherwise each chunk is copied to its place as it comes, so the
+-- file is in memory once. It may have changed its size.
 wholeFile :: Int -> Bytes
 {-# NOINLINE wholeFile #-}
-wholeFile first = let !empty = newBytes expected in fill 0 first empty
+wholeFile first
+  | bytesLength found == expected = noteFile found (wholeFile first)
+  | otherwise = found
   where
+    !found = case fileChunk (first + 0xfffffffe) of
+      mapped | bytesLength mapped > 0 -> mapped
+             | otherwise -> let !empty = newBytes expected in fill 0 first empty
     expected = index64 (fileChunk (first + 0xffffffff)) 0
     fill !at !number !bytes = case whole (fileChunk number) of
       piece@(Slice _ _ n)
-        | n == 0 && at == expected -> noteFile bytes (wholeFile first)
+        | n == 0 && at == expected -> bytes
         | n == 0 || at + n > expected ->
             let !start = Slice bytes 0 at
              in case joined (start : if n == 0 then [] else piece : chunksFrom fileChunk (number + 1)) of Slice resized _ _ -> resized

@@ -30,7 +30,7 @@ constexpr std::array kHarmlessCalls{
     SCMP_SYS(getrandom), SCMP_SYS(getrusage), SCMP_SYS(sysinfo),
     SCMP_SYS(read), SCMP_SYS(write), SCMP_SYS(writev), SCMP_SYS(poll), SCMP_SYS(ppoll), SCMP_SYS(pipe2),
     SCMP_SYS(dup2), SCMP_SYS(close), SCMP_SYS(close_range),
-    SCMP_SYS(pread64), SCMP_SYS(pwrite64), SCMP_SYS(lseek), SCMP_SYS(fstatfs)};
+    SCMP_SYS(pread64), SCMP_SYS(pwrite64), SCMP_SYS(lseek), SCMP_SYS(fstatfs), SCMP_SYS(recvmsg)};
 // clang-format on
 
 // All that fork() and pthread_create() ask for.

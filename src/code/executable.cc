@@ -9,6 +9,8 @@ namespace lazuli::code {
 
 namespace {
 
+constexpr uint8_t kUsesInput = 1;
+constexpr uint8_t kMaySpark = 2;
 constexpr std::string_view kMagic = "LZEX";
 
 }  // namespace
@@ -19,7 +21,7 @@ std::string Executable::serialise() const {
   out.varint(kBlockVersion);
   out.hash(entry.block);
   out.varint(entry.index);
-  out.byte(uses_input ? 1 : 0);
+  out.byte((uses_input ? kUsesInput : 0) | (may_spark ? kMaySpark : 0));
   out.varint(blocks.size());
   for (const NamedBlock& block : blocks) {
     out.hash(block.hash);
@@ -48,7 +50,9 @@ Executable Executable::parse(std::string_view bytes) {
   }
   Executable executable;
   executable.entry = {in.hash(), static_cast<uint32_t>(in.varint())};
-  executable.uses_input = in.byte() != 0;
+  const uint8_t flags = in.byte();
+  executable.uses_input = (flags & kUsesInput) != 0;
+  executable.may_spark = (flags & kMaySpark) != 0;
   for (size_t blocks = in.count(); blocks > 0; --blocks) {
     NamedBlock block{in.hash(), std::string(in.sized())};
     for (size_t symbols = in.count(); symbols > 0; --symbols) {

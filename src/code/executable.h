@@ -42,6 +42,7 @@ struct Executable {
   std::vector<NamedBlock>
       blocks;                 // All that the entry needs, each after those that it uses, and then kernels.
   std::vector<Shape> shapes;  // Those that its own code makes come first.
+  bool may_spark = false;     // Only a hint.
 
   [[nodiscard]] std::string serialise() const;
   // Throws Error. Hashes are left for the loader to check.

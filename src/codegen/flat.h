@@ -172,6 +172,7 @@ struct FlatProgram {
   std::vector<Group> groups;  // Each comes after those that it uses.
   uint32_t entry = 0;         // A thunk's procedure.
   bool uses_input = false;
+  bool may_spark = false;
 };
 
 // Renumbers a procedure's symbols from 0 in order of use, except for stubs, and returns what they were.

@@ -34,6 +34,7 @@ class Linker {
     for (const Group& group : program_.groups) link_group(group);
     const Place& entry = procedures_[program_.entry];
     code::Executable executable{{blocks_[entry.group].hash, entry.entry}, program_.uses_input};
+    executable.may_spark = program_.may_spark;
     absl::flat_hash_set<Hash> needed{executable.entry.block};
     for (const code::NamedBlock& block : std::views::reverse(blocks_)) {
       if (!needed.contains(block.hash)) continue;

@@ -177,6 +177,7 @@ void ProcedureLowering::lower_primitive(const Expr* expr, const Destination& to)
   }
   out_.allocate();
   if (expr->primitive == Primitive::InputChunk) shared_.flat.uses_input = true;
+  if (expr->primitive == Primitive::Spark) shared_.flat.may_spark = true;
   if (expr->primitive == Primitive::IsEvaluated && args[0].is_local()) {
     out_.emit({Op::Shorten, {args[0].as_local()}, args});
   }

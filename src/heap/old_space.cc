@@ -5,6 +5,8 @@
 #include <ranges>
 #include <utility>
 
+#include "heap/file_pages.h"
+
 namespace lazuli::heap {
 namespace {
 
@@ -22,7 +24,10 @@ OldSpace::OldSpace(size_t evaluators, size_t threads, size_t most_bytes)
       stock_(threads, most_bytes) {}
 
 OldSpace::~OldSpace() {
-  for (const auto [begin, end] : owned_.all()) arena_.give_back({begin, end});
+  for (const auto [begin, end] : owned_.all()) {
+    unmap_files({begin, end});
+    arena_.give_back({begin, end});
+  }
 }
 
 void OldSpace::check_room(size_t bytes) const {
@@ -130,6 +135,7 @@ size_t OldSpace::sweep(size_t live_bytes) {
   for (Run& run : condemned_) {
     tables_.fate(run.words.data()) = Fate::None;
     if (run.marked_words == 0) {
+      if (run.state == State::Large) unmap_files(run.words);
       release(run.words);
       continue;
     }

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/memory.h"
+#include "heap/file_pages.h"
 
 namespace lazuli::heap {
 namespace {
@@ -30,7 +31,7 @@ pid_t fork_with_regions() {
   for (const Region* region : all().regions) madvise(region->begin(), region->bytes(), MADV_KEEPONFORK);
   const pid_t child = fork();
   if (child == 0) return child;
-  for (const Region* region : all().regions) madvise(region->begin(), region->bytes(), MADV_WIPEONFORK);
+  for (const Region* region : all().regions) wipe_on_fork({region->begin(), region->end()});
   return child;
 }
 

@@ -4,9 +4,22 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-namespace lazuli::heap {
+#include "heap/asleep.h"
 
-void Signal::sleep(uint32_t seen) { syscall(SYS_futex, &count_, FUTEX_WAIT_PRIVATE, seen, nullptr); }
+namespace lazuli::heap {
+namespace {
+
+constinit thread_local Duration slept{};
+
+}  // namespace
+
+Duration time_asleep() { return slept; }
+
+void Signal::sleep(uint32_t seen) {
+  const Time start = now();
+  syscall(SYS_futex, &count_, FUTEX_WAIT_PRIVATE, seen, nullptr);
+  slept += now() - start;
+}
 
 void Signal::wake(int most) {
   ++count_;

@@ -13,6 +13,9 @@ struct InputPiece {
 
   // The last index gives the size that an attached file is expected to have, as a word.
   [[nodiscard]] bool is_size() const { return index == UINT32_MAX; }
+  // The one before gives all of a file, if the node has a copy to map, and otherwise nothing.
+  [[nodiscard]] bool is_whole() const { return index == UINT32_MAX - 1; }
+  static uint64_t size_of(uint64_t file) { return file << 32 | UINT32_MAX; }
   static std::string_view of_size(const uint64_t& bytes) {
     return {reinterpret_cast<const char*>(&bytes), sizeof bytes};
   }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "heap/file_pages.h"
 #include "machine/input.h"
 
 namespace lazuli::machine {
@@ -74,6 +75,31 @@ void StoredData::add(Value value, Item item) {
   is_empty_.store(false, std::memory_order_release);
 }
 
+void StoredData::give(uint64_t file, uint64_t size_bytes, Descriptor copy) {
+  const std::scoped_lock lock(mutex_);
+  if (!mapped_.contains(file)) answers_[file] = {size_bytes, std::move(copy)};
+}
+
+bool StoredData::has_answer(uint64_t file) const {
+  const std::scoped_lock lock(mutex_);
+  return mapped_.contains(file) || answers_.contains(file);
+}
+
+std::optional<Value> StoredData::whole(uint64_t file) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto found = mapped_.find(file); found != mapped_.end()) return found->second;
+  const auto answer = answers_.extract(file);
+  if (answer.empty()) return std::nullopt;
+  if (!answer.mapped().copy.valid()) return heap_.make_bytes({});
+  const Header header = Header::of_length(Kind::Bytes, answer.mapped().size_bytes);
+  const Value string = heap_.allocate(header, /*is_lasting=*/true);
+  const bool is_mapped = heap::map_file(answer.mapped().copy, {string.object(), header.words()});
+  *string.object() = header.bits;
+  if (!is_mapped) return heap_.make_bytes({});
+  mapped_bytes_ += header.byte_count();
+  return mapped_[file] = string;
+}
+
 void StoredData::forget_own() {
   absl::erase_if(latest_, [&](const auto& entry) { return items_.at(entry.second.bits).is_own; });
   absl::erase_if(items_, [](const auto& entry) { return entry.second.is_own; });
@@ -104,6 +130,14 @@ void StoredData::evict() {
 void StoredData::sweep(heap::Collector& collector) {
   if (!collector.is_major() && !has_young_) return;
   has_young_ = false;
+  // A large object never moves, so one that has changed has been given a substitute.
+  std::erase_if(mapped_, [&](const auto& entry) {
+    Value string = entry.second;
+    return !collector.survives(string) || string != entry.second;
+  });
+  uint64_t mapped_bytes = 0;
+  for (const auto& [file, string] : mapped_) mapped_bytes += string.header().byte_count();
+  mapped_bytes_ = mapped_bytes;
   const auto latest = std::exchange(latest_, {});
   for (const auto& [bits, item] : std::exchange(items_, {})) {
     Value value{bits};

@@ -15,11 +15,13 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <utility>
 #include <vector>
 
+#include "base/descriptor.h"
 #include "code/object.h"
 #include "heap/heap.h"
 
@@ -57,6 +59,19 @@ class StoredData : private heap::Roots {
   // For a valid recipe from another node.
   Value value_of(Recipe recipe);
 
+  // The node's answer about a file, numbered as in InputPiece: see Note [Copies of stored data]. The
+  // descriptor is not valid if it has no copy. It needs no access to the heap.
+  void give(uint64_t file, uint64_t size_bytes, Descriptor copy);
+  // Whether whole() would give something.
+  [[nodiscard]] bool has_answer(uint64_t file) const;
+  // The one string that maps the file's copy, or an empty one if there is no copy. Nothing if the node must
+  // be asked first. Throws OutOfMemory.
+  std::optional<Value> whole(uint64_t file);
+  // Those strings, by their files. With the evaluators stopped.
+  [[nodiscard]] const std::map<uint64_t, Value>& mapped() const { return mapped_; }
+  // Of all those. It needs no access to the heap.
+  [[nodiscard]] uint64_t mapped_bytes() const { return mapped_bytes_; }
+
   // These two are for snapshots, with the evaluators stopped. The first is in an order that a simulation can
   // repeat. The second ignores a string that was spilled as it loaded.
   [[nodiscard]] std::vector<std::pair<Value, Item>> strings() const;
@@ -70,6 +85,11 @@ class StoredData : private heap::Roots {
  private:
   using Key = std::pair<uint64_t, uint64_t>;
 
+  struct Answer {
+    uint64_t size_bytes = 0;
+    Descriptor copy;
+  };
+
   static Key key_of(Recipe recipe) { return {recipe.header.bits, recipe.variable}; }
   [[nodiscard]] std::optional<Recipe> find(Value value) const;
   Value make_thunk(Recipe recipe);
@@ -79,9 +99,12 @@ class StoredData : private heap::Roots {
   heap::Heap& heap_;
   uint64_t first_file_;
   std::atomic<bool> is_empty_ = true;
+  std::atomic<uint64_t> mapped_bytes_ = 0;
   mutable std::mutex mutex_;                   // For the rest.
   absl::flat_hash_map<uint64_t, Item> items_;  // By the bits of a value, which is held weakly.
   absl::flat_hash_map<Key, Value> latest_;     // One of those, unless all that were latest have died.
+  std::map<uint64_t, Answer> answers_;         // These two are by file. The strings are held weakly.
+  std::map<uint64_t, Value> mapped_;
   bool has_young_ = false;
 };
 

@@ -25,6 +25,8 @@
 
 namespace lazuli::node {
 
+class DataShelf;
+
 struct SnapshotSettings {
   Vault::Options vault;
   Vault::Options spare_vault;  // The machine's own, if that one is shared.
@@ -67,6 +69,7 @@ struct Context {
   const sched::Members& members;
   BlockExchange& blocks;
   DataCache& data;
+  DataShelf& shelf;
   const Vault& vault;
   Partners& partners;
   Keeper& keeper;

@@ -87,6 +87,7 @@ void Copy::follow_room(Time now) {
 
 Time Copy::serve(Time& now) {
   for (const wire::Order& input : input_.take_orders()) order(input, now);
+  if (worker_) files_.serve(*worker_, now);
   while (worker_) {
     has_new_orders_ = false;
     const Time next = worker_->serve(now);
@@ -117,6 +118,8 @@ void Copy::on_notice(wire::Notice& notice, Time now) {
     }
     case wire::Notice::kWantsInput:
       return input_.fetch(notice.wants_input());
+    case wire::Notice::kWantsFile:
+      return files_.fetch(notice.wants_file(), now);
     case wire::Notice::kMemory:
       used_bytes_ = notice.memory().used_bytes();
       return notice.memory().shortages() > 0 ? give_up() : follow_room(now);

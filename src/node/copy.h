@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "node/context.h"
+#include "node/file_feed.h"
 #include "node/input_feed.h"
 
 namespace lazuli::node {
@@ -30,7 +31,7 @@ class Copy {
   void give_up();
 
   [[nodiscard]] bool is_running() const { return worker_ != nullptr; }
-  [[nodiscard]] bool is_due() const { return is_running() && input_.has_orders(); }
+  [[nodiscard]] bool is_due() const { return is_running() && (input_.has_orders() || files_.is_due()); }
   [[nodiscard]] size_t used_bytes() const { return is_running() ? used_bytes_ : 0; }
 
  private:
@@ -52,6 +53,7 @@ class Copy {
   sched::Roster roster_{context_.transport.self(), no_members_};
   Relay relay_{context_.transport, key_, roster_, no_members_};
   InputFeed input_{context_, spec_};
+  FileFeed files_{context_, spec_, /*is_seed=*/false};
   std::unique_ptr<WorkerLink> worker_;
   std::optional<wire::CopyNews::Outcome> outcome_;  // It waits for the last counters.
   uint64_t printed_bytes_ = 0;

@@ -35,6 +35,13 @@ class DataCache {
   // As NodeLink::read_input, but it may call `done` at once.
   void read(const Hash& job, const store::DataVersion& data, uint64_t index, const Done& done,
             const Source& source = {});
+  // Likewise, by the chunk's hash.
+  void get(const Hash& job, const store::DataVersion& data, const std::string& hash, Done done,
+           const Source& source = {});
+  // Its file may yet turn out to be damaged.
+  [[nodiscard]] bool has(const store::DataVersion& data, const std::string& hash) const {
+    return by_name_.contains(name_of(data, hash));
+  }
   // For chunks from and to other nodes. The second keeps the bytes, and returns true, if they match the hash.
   std::optional<std::string> find(const store::DataVersion& data, const std::string& hash);
   bool accept(const store::DataVersion& data, const std::string& hash, const std::string& bytes);
@@ -49,8 +56,6 @@ class DataCache {
     std::optional<size_t> fingerprint;
   };
 
-  void get(const Hash& job, const store::DataVersion& data, const std::string& hash, Done done,
-           const Source& source);
   static Name name_of(const store::DataVersion& data, const std::string& hash);
   std::optional<std::string> load(const Name& name);
   void save(const Name& name, const std::string& bytes);

@@ -78,7 +78,11 @@ void Job::on_control(const net::Peer& from, wire::Control control, Time now) {
   switch (control.body_case()) {
     case wire::Control::kPulse:
       if (tree_.on_pulse(from, control.pulse(), now)) count(now);
-      if (tree_.state() != JobTree::State::kRunning) stop_worker(now);
+      if (tree_.state() != JobTree::State::kRunning) {
+        stop_worker(now);
+      } else if (!is_draining_) {
+        for (const uint32_t data : tree_.read_data()) files_.expect(data, now);
+      }
       return follow_roster({}, now);
     case wire::Control::kReport:
       return tree_.on_report(from, std::move(*control.mutable_report()), now);
@@ -160,6 +164,7 @@ Time Job::serve_worker(Time& now) {
   if (!worker_ && tree_.state() == JobTree::State::kRunning) gathering_.step(now);
   if (!worker_) return kNever;
   for (const wire::Order& input : input_.take_orders()) order(input, now);
+  if (is_running()) files_.serve(*worker_, now);
   if (is_running() && now >= next_room_) follow_room(now);
   Time next = kNever;
   do {
@@ -233,6 +238,8 @@ void Job::on_notice(wire::Notice& notice, Time now) {
     }
     case wire::Notice::kWantsInput:
       return input_.fetch(notice.wants_input());
+    case wire::Notice::kWantsFile:
+      return files_.fetch(notice.wants_file(), now);
     case wire::Notice::kMemory:
       return take_memory(notice.memory(), now);
     case wire::Notice::kSnapshot:
@@ -346,6 +353,7 @@ void Job::load(Time now) {
     worker_ = context_.workshop.hire(relay_, name, most_resident_bytes(context_.settings), disk_bytes);
   context_.cores.set_worker(run_, worker_.get());
   order(start_order(room_bytes_ = context_.room_bytes(run_)), now);
+  files_.serve(*worker_, now);
   gathering_.loading().begin(now);
   if (is_draining_) drain(now);
   on_loaded(now);
@@ -543,8 +551,10 @@ const wire::Tally& Job::own_tally() {
   store::Stats& stats = *tally_.mutable_stats();
   stats.set_code_bytes_sent(code.bytes_sent);
   stats.set_max_block_sends(code.max_block_sends);
-  if (data_relay_.bytes_sent() > 0)
-    own_counters_["data_bytes_sent"] = static_cast<double>(data_relay_.bytes_sent());
+  if (const uint64_t bytes = data_relay_.bytes_sent() + files_.bytes_sent())
+    own_counters_["data_bytes_sent"] = own_counters_["max_data_bytes_sent"] = static_cast<double>(bytes);
+  if (const uint64_t bytes = files_.bytes_from_store())
+    own_counters_["data_bytes_from_store"] = static_cast<double>(bytes);
   for (const auto& [name, value] : own_counters_) (*stats.mutable_more())[name] = value;
   return tally_;
 }

@@ -23,6 +23,7 @@
 #include "node/context.h"
 #include "node/copy.h"
 #include "node/early_messages.h"
+#include "node/file_feed.h"
 #include "node/input_feed.h"
 #include "node/job_tree.h"
 #include "node/machine_use.h"
@@ -77,7 +78,8 @@ class Job {
   [[nodiscard]] virtual bool owes_snapshot() const;
   // Something has happened since serve() that it must see to.
   [[nodiscard]] bool is_due() const {
-    return (worker_ && (has_new_orders_ || input_.has_orders())) || (copy_ && copy_->is_due());
+    return (worker_ && (has_new_orders_ || input_.has_orders())) || (is_running() && files_.is_due()) ||
+           (copy_ && copy_->is_due());
   }
   [[nodiscard]] bool is_root() const { return tree_.is_root(); }
   // The job's id, if this is its root.
@@ -179,6 +181,7 @@ class Job {
   EarlyMessages early_;
   DataRelay data_relay_{context_, run_, spec_, tree_};
   InputFeed input_{context_, spec_, &data_relay_};
+  FileFeed files_{context_, spec_, tree_.is_root()};
   std::optional<Copy> copy_;  // It stays once it has ended, so that it is not begun again.
   std::shared_ptr<void> wait_for_code_;
   std::optional<net::Peer> first_parent_;

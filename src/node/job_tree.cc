@@ -86,6 +86,7 @@ bool JobTree::on_pulse(const net::Peer& from, const wire::Pulse& pulse, Time now
   deadline_ = pulse.is_last() ? now + std::min(Duration(pulse.patience_ns()), kOrphanLife) : kNever;
   wants_timelines_ = pulse.wants_timelines();
   cut_ = pulse.cut();
+  read_data_.insert(pulse.read_data().begin(), pulse.read_data().end());
   if (pulse.is_last()) state_ = State::kEnding;
   pass_on(now);
   return !pulse.is_last();
@@ -122,6 +123,7 @@ void JobTree::send_pulse(size_t place, Child& child, Time now) {
   pulse.set_sequence(child.sequence = sequence_);
   pulse.set_age_ns((now - start_).count());
   pulse.set_wants_timelines(wants_timelines_);
+  pulse.mutable_read_data()->Add(read_data_.begin(), read_data_.end());
   if (cut_.epoch() != 0) *pulse.mutable_cut() = cut_;
   if (state_ != State::kRunning) {
     pulse.set_is_last(true);

@@ -19,6 +19,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "net/transport.h"
 #include "node/envelope.h"
@@ -49,6 +50,7 @@ class JobTree {
   void pulse(Time now);
   void set_wants_timelines(bool wanted) { wants_timelines_ = wanted; }
   void set_cut(const wire::Cut& cut) { cut_ = cut; }
+  void add_read_data(uint32_t data) { read_data_.insert(data); }
   void end(Duration patience, Time now);
 
   // Returns whether to answer it with report(). Throws Error on a malformed one.
@@ -74,6 +76,8 @@ class JobTree {
   [[nodiscard]] Time start() const { return start_; }
   [[nodiscard]] const sched::Roster& roster() const { return roster_; }
   [[nodiscard]] const wire::Cut& cut() const { return cut_; }
+  // As in wire::Pulse.
+  [[nodiscard]] const std::set<uint32_t>& read_data() const { return read_data_; }
   [[nodiscard]] const std::optional<net::Peer>& parent() const { return parent_; }
   [[nodiscard]] bool is_orphaned() const { return orphaned_at_ != kNever; }
   // Those that are not lost.
@@ -117,6 +121,7 @@ class JobTree {
   bool wants_timelines_ = false;
   uint64_t sequence_ = 0;
   wire::Cut cut_;
+  std::set<uint32_t> read_data_;
   std::optional<net::Peer> parent_;
   net::Watch parent_watch_;
   std::map<size_t, Child> children_;  // By place, the adopted ones too.

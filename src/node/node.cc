@@ -34,6 +34,7 @@ Node::Node(net::Transport& transport, Settings settings, sched::Clock& clock, Wo
                members_,
                blocks_,
                data_,
+               shelf_,
                vault_,
                partners_,
                keeper_,
@@ -50,8 +51,11 @@ Node::Node(net::Transport& transport, Settings settings, sched::Clock& clock, Wo
 
 void Node::on_message(net::Message message, Time now) {
   if (message.channel == net::Channel::kStore) return store_.on_message(message, now);
-  if (message.channel == net::Channel::kParts)
-    return partners_.on_message(message.from, parse<wire::PartMessage>(message.bytes));
+  if (message.channel == net::Channel::kParts) {
+    auto parsed = parse<wire::PartMessage>(message.bytes);
+    if (parsed.has_data()) return shelf_.on_message(message.from, parsed.data(), now);
+    return partners_.on_message(message.from, std::move(parsed));
+  }
   const RunId run = take_run_id(message.bytes);
   if (message.channel == net::Channel::kCode) return blocks_.on_message(message.from, run, message.bytes);
   const auto found = jobs_.find(run);
@@ -121,6 +125,7 @@ Job& Node::add(RunId run, std::unique_ptr<Job> job) { return *(jobs_[run] = std:
 void Node::on_peer_lost(const net::Peer& peer, Time now) {
   store_.on_peer_lost(peer, now);
   blocks_.on_peer_lost(peer);
+  shelf_.on_peer_lost(peer);
   keeper_.on_peer_lost(peer);
   partners_.on_peer_lost(peer);
   for (const auto& [run, job] : jobs_) {
@@ -216,7 +221,7 @@ Time Node::step(Time now) {
   spare_vault_.poll(now);
   store_.step(now);
   context_.workshop.poll();
-  Time next = kNever;
+  Time next = shelf_.step(now);
   for (const auto& [run, job] : jobs_) next = std::min(next, job->serve(now));
   next = std::min({next, cores_.step(now), sweeper_.step(now), spare_sweeper_.step(now)});
   next = std::min(next, store_.step(now));
@@ -226,7 +231,7 @@ Time Node::step(Time now) {
   next = std::min({next, vault_.next_poll(now), spare_vault_.next_poll(now)});
   const bool is_any_due =
       std::ranges::any_of(jobs_, [](const auto& entry) { return entry.second->is_due(); });
-  return is_any_due ? now : std::max(next, now);
+  return is_any_due || shelf_.is_due() ? now : std::max(next, now);
 }
 
 // Its state tells of the latest crash, in case this message is lost.

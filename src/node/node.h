@@ -18,6 +18,7 @@
 #include "node/blobs/hand_over.h"
 #include "node/blobs/sweeper.h"
 #include "node/context.h"
+#include "node/data_shelf.h"
 #include "node/job.h"
 #include "node/root_job.h"
 
@@ -74,6 +75,7 @@ class Node : public net::Process, private store::NodeLink::Listener {
   // These are in node_room.cc. The first also tells the job whether it is crowded.
   size_t room_for(Job& job) const;
   [[nodiscard]] size_t room_for_copy(size_t used_bytes) const;
+  [[nodiscard]] bool has_room_for_data(uint64_t bytes, uint64_t lacking_bytes) const;
   void measure_older(RunId run, Time now);
   [[nodiscard]] bool are_older_measured(RunId run) const;
   [[nodiscard]] std::vector<store::NodeState::Tenant> tenants() const;
@@ -85,6 +87,7 @@ class Node : public net::Process, private store::NodeLink::Listener {
   sched::Members members_;
   BlockExchange blocks_;
   DataCache data_;
+  DataShelf shelf_{transport_, store_, data_, members_, std::bind_front(&Node::has_room_for_data, this)};
   Vault vault_{settings_.snapshots.vault, [this] { transport_.wake(); }};
   Vault spare_vault_{settings_.snapshots.spare_vault, [this] { transport_.wake(); }};
   Partners partners_{transport_, store_, std::bind_front(&Keeper::serve, &keeper_)};

@@ -72,6 +72,14 @@ size_t Node::room_for_copy(size_t used_bytes) const {
   return std::min(room_bytes, (used_bytes + settings_.free_memory().bytes()) / kMachineParts);
 }
 
+// No job's room depends on the shelf either. A job needs as much again as it uses for a major collection.
+bool Node::has_room_for_data(uint64_t bytes, uint64_t lacking_bytes) const {
+  size_t taken_bytes = 0;
+  for (const auto& [run, job] : jobs_) taken_bytes += job->used_bytes() + job->copy_bytes();
+  if (taken_bytes + bytes > settings_.memory_limit_bytes) return false;
+  return !settings_.free_memory || settings_.free_memory().bytes() >= lacking_bytes + bytes + 2 * taken_bytes;
+}
+
 void Node::measure_older(RunId run, Time now) {
   const Job& job = *jobs_.at(run);
   const size_t least_bytes = settings_.memory_limit_bytes / kTenantParts;

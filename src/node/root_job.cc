@@ -12,6 +12,7 @@
 #include "node/tally.h"
 #include "node/trace.h"
 #include "store/encoding.h"
+#include "store/row_ids.h"
 #include "worker/seam.h"
 
 namespace lazuli::node {
@@ -32,6 +33,7 @@ constexpr int kWavePulses = 16;
 // Each pulse brings the timelines one level up the tree.
 constexpr int kPulsesForTrace = 10;
 constexpr size_t kMostCauseBytes = 400;
+constexpr double kUsualDataBytesPerSecond = 100e6;
 
 wire::Spec make_spec(const store::RootOrder& order, const code::Executable& executable) {
   wire::Spec spec;
@@ -159,7 +161,7 @@ Time RootJob::direct_snapshots(Time now) {
     return now;
   }
   if (passed_limit_ && (now >= parted_by_ || director_.parting_patience(now) == Duration{})) {
-    on_ending({}, now);
+    on_ending({Ending::Kind::kClusterError}, now);
     return now;
   }
   if (director_.should_end()) {
@@ -201,7 +203,8 @@ void RootJob::drain(Time now) {
 }
 
 Time RootJob::look_for_spare(Time now) {
-  if (looks_for_spare_ || tree().has_spread() || tree().roster().size() == 1) return kNever;
+  if (looks_for_spare_ || (tree().has_spread() && !has_spread_only_data_) || tree().roster().size() == 1)
+    return kNever;
   if (now < tree().start() + kLeastSpreadAge) return tree().start() + kLeastSpreadAge;
   looks_for_spare_ = true;
   wire::Order look;
@@ -211,11 +214,28 @@ Time RootJob::look_for_spare(Time now) {
 }
 
 void RootJob::spread(Time now) {
-  if (!is_running() || tree().has_spread()) return;
+  if (!is_running() || (tree().has_spread() && !has_spread_only_data_)) return;
+  has_spread_only_data_ = false;
   tree().spread(now);
   race_.begin(now);
   pulse_interval_ =
       std::min(pulse_interval_, now - last_pulse_ + std::min(race_.interval(now), pulse_interval_));
+  follow_roster({}, now);
+}
+
+// The other nodes fetch it while the root does, and as many are invited as that wait pays for. A sweep's
+// other rows keep the nodes busy meanwhile.
+void RootJob::share_data(uint32_t data, Time now) {
+  if (!is_running() || !executable_.may_spark || spec().is_frugal()) return;
+  tree().add_read_data(data);
+  const store::DataVersion& version = spec().data(static_cast<int>(data));
+  if (context().shelf.has(version) || store::is_row(job_) || director_.is_restored() ||
+      tree().roster().size() == 1)
+    return;
+  tree().invite(context().settings.waves.next(
+      tree().roster().size(), static_cast<double>(version.size_bytes()) / kUsualDataBytesPerSecond));
+  if (!tree().has_spread()) has_spread_only_data_ = true;
+  tree().spread(now);
   follow_roster({}, now);
 }
 
@@ -250,6 +270,7 @@ void RootJob::on_counted(Time now) {
   outlook_.note({tally.stats().run_seconds(), tally.stats().cpu_seconds(), tally.progress().weight_waiting(),
                  tally.progress().weight_running(), progress.outermost_sparks()});
   context().store.report(job_, tally.stats(), tally.progress());
+  if (has_spread_only_data_ && tally.stats().sparks_created() > 0) spread(now);
   // That would look like a loss from spreading, and a retreat would drop the other nodes' entries.
   if (!director_.is_refilling_memo(tally.stats(), now) && race_.on_counted(own_tally(), tally, now))
     follow_roster({}, now);
@@ -278,12 +299,16 @@ void RootJob::on_limit(const std::string& message, Time now) {
   if (tree().state() != JobTree::State::kRunning || passed_limit_) return;
   passed_limit_ = message;
   parted_by_ = now + director_.parting_patience(now);
-  if (parted_by_ == now) return on_ending({}, now);
+  if (parted_by_ == now) return on_ending({Ending::Kind::kClusterError}, now);
   director_.part();
 }
 
 void RootJob::on_notice(wire::Notice& notice, Time now) {
   if (notice.has_has_spare()) return spread(now);
+  if (notice.has_wants_file()) {
+    Job::on_notice(notice, now);
+    return share_data(notice.wants_file().data(), now);
+  }
   if (notice.has_lull()) return director_.on_lull();
   if (!notice.has_output()) return Job::on_notice(notice, now);
   if (!is_running()) return;
@@ -295,7 +320,7 @@ void RootJob::on_notice(wire::Notice& notice, Time now) {
 }
 
 void RootJob::on_copy_news(const net::Peer& from, const wire::CopyNews& news, Time now) {
-  if (!is_running() || passed_limit_ || !race_.on_news(from, news, now)) return;
+  if (!is_running() || !race_.on_news(from, news, now)) return;
   write_output(news.output(), news.printed_bytes(), now);
   if (news.has_outcome() && is_running()) {
     const bool is_error = news.outcome().has_error();
@@ -338,8 +363,11 @@ void RootJob::cancel(Time now) {
   ending_.reset();
 }
 
+// A job that finishes during its last snapshot is saved.
 void RootJob::on_ending(const Ending& ending, Time now) {
-  ending_ = passed_limit_ ? Ending{Ending::Kind::kClusterError, *passed_limit_} : ending;
+  ending_ = passed_limit_ && ending.kind != Ending::Kind::kFinished
+                ? Ending{Ending::Kind::kClusterError, *passed_limit_}
+                : ending;
   end_run(now);
 }
 

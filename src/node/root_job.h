@@ -71,6 +71,8 @@ class RootJob : public Job {
   Time look_for_spare(Time now);
   // Tells the other nodes of the job.
   void spread(Time now);
+  // `main` reads that file of stored data whole.
+  void share_data(uint32_t data, Time now);
   void invite_more(const store::Stats& stats, Time now);
   void pulse(Time now);
   // Says in the log why work has been lost.
@@ -99,6 +101,7 @@ class RootJob : public Job {
   uint64_t printed_bytes_ = 0;  // The store may have more, from before a snapshot or from the copy.
   uint64_t untaken_bytes_ = 0;  // Of that: the worker has not been told to go on.
   bool looks_for_spare_ = false;
+  bool has_spread_only_data_ = false;        // It has had no sparks yet.
   std::optional<std::string> passed_limit_;  // The message.
   Time parted_by_ = kNever;                  // With a last snapshot, after that.
   policy::Forecast forecast_;

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "base/descriptor.h"
 #include "net/transport.h"
 #include "node/relay.h"
 #include "worker/grant.h"
@@ -43,7 +44,9 @@ class WorkerLink {
   // The first order starts it.
   virtual void order(const wire::Order& order, Time now) = 0;
   virtual void deliver(net::Message message, Time now) = 0;
-  // It must follow those two at once. Advances `now`, and returns when to call it again.
+  // It answers Notice.wants_file. Null if there is no copy.
+  virtual void give_file(uint32_t data, const Descriptor* copy, Time now) = 0;
+  // It must follow those three at once. Advances `now`, and returns when to call it again.
   virtual Time serve(Time& now) = 0;
   virtual std::optional<wire::Notice> take_notice() = 0;
   // It counts only once all notices have been taken.

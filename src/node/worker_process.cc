@@ -7,8 +7,10 @@
 #include <algorithm>
 #include <array>
 #include <fstream>
+#include <tuple>
 #include <utility>
 
+#include "base/descriptor_passing.h"
 #include "base/disk.h"
 #include "base/memory.h"
 #include "base/memory_reserve.h"
@@ -56,6 +58,7 @@ WorkerProcess::WorkerProcess(WorkerProcesses& shop, Relay& relay, std::string na
   if (!bell_.valid() || pipe2(ends.data(), O_NONBLOCK | O_CLOEXEC) != 0) throw Error("{}", system_reason());
   log_ = Descriptor(ends[0]);
   log_end_ = Descriptor(ends[1]);
+  std::tie(files_, files_end_) = make_descriptor_pipe();
   // The bell is never read: each ring is an edge.
   shop.poller_.add(bell_, EPOLLIN | EPOLLET, nullptr);
   shop.poller_.add(log_, EPOLLIN, this);
@@ -160,7 +163,7 @@ void WorkerProcess::end_for_want_of_memory() {
 void WorkerProcess::order(const wire::Order& order, Time now) {
   if (order.has_start() && !has_code()) {
     ticket_ = shop_.zygote_.start(std::exchange(memory_, {}), bell_, std::exchange(log_end_, {}),
-                                  std::exchange(disk_, {}));
+                                  std::exchange(files_end_, {}), std::exchange(disk_, {}));
     evaluators_ = order.start().evaluators();
     shop_.workers_[ticket_] = this;
   }
@@ -174,6 +177,13 @@ void WorkerProcess::order(const wire::Order& order, Time now) {
 void WorkerProcess::deliver(net::Message message, Time /*now*/) {
   shop_.escort_.on_message(shared_.head().loop_processor, message.bytes.size());
   post(Letter::Kind::kMessage, message.from, message.channel, std::move(message.bytes));
+}
+
+void WorkerProcess::give_file(uint32_t data, const Descriptor* copy, Time now) {
+  wire::Order answer;
+  answer.mutable_file()->set_data(data);
+  answer.mutable_file()->set_has_copy(copy != nullptr && send_descriptor(files_, *copy));
+  order(answer, now);
 }
 
 void WorkerProcess::post(Letter::Kind kind, const net::Peer& peer, net::Channel channel, std::string bytes) {

@@ -62,6 +62,7 @@ class WorkerProcess : public WorkerLink {
 
   void order(const wire::Order& order, Time now) override;
   void deliver(net::Message message, Time now) override;
+  void give_file(uint32_t data, const Descriptor* copy, Time now) override;
   Time serve(Time& now) override;
   std::optional<wire::Notice> take_notice() override;
   [[nodiscard]] std::optional<Death> death() const override { return death_; }
@@ -104,15 +105,17 @@ class WorkerProcess : public WorkerLink {
   Relay* relay_;
   std::string name_;
   size_t most_bytes_;
-  // These three are here until the zygote has them.
+  // These four are here until the zygote has them.
   Descriptor memory_;
   Descriptor disk_;
   Descriptor log_end_;
+  Descriptor files_end_;
   worker::SharedMemory shared_{memory_};
   worker::LetterWriter writer_{shared_.to_worker()};
   worker::LetterReader reader_{shared_.to_node(), worker::kMaxNoticeBytes};
   std::deque<std::string> notices_;
   Descriptor bell_;
+  Descriptor files_;
   Descriptor log_;
   std::string log_line_;
   size_t logged_bytes_ = 0;

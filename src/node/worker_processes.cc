@@ -24,6 +24,7 @@ class Unborn : public WorkerLink {
 
   void order(const wire::Order& /*order*/, Time /*now*/) override {}
   void deliver(net::Message /*message*/, Time /*now*/) override {}
+  void give_file(uint32_t /*data*/, const Descriptor* /*copy*/, Time /*now*/) override {}
   Time serve(Time& /*now*/) override { return kNever; }
   std::optional<wire::Notice> take_notice() override { return std::nullopt; }
   [[nodiscard]] std::optional<Death> death() const override { return death_; }

@@ -31,7 +31,7 @@ using News = Zygote::News;
 
 // A request is a ticket, with descriptors to start a worker, or with none to end it. News has the same
 // form, and a new worker hands over its gate as news.
-constexpr size_t kDescriptors = 4;
+constexpr size_t kDescriptors = 5;
 constexpr size_t kMostReasonBytes = 512;
 // Of a worker. Each pipe can hold some of the kernel's memory.
 constexpr rlim_t kMostOpenFiles = 1024;
@@ -53,10 +53,11 @@ struct Parcel {
 
   // Those that did not come are not valid.
   std::array<Descriptor, kDescriptors> detach() {
-    std::array numbers{-1, -1, -1, -1};
+    std::array numbers{-1, -1, -1, -1, -1};
     if (const cmsghdr* rights = CMSG_FIRSTHDR(&header))
       std::memcpy(&numbers, CMSG_DATA(rights), rights->cmsg_len - CMSG_LEN(0));
-    return {Descriptor(numbers[0]), Descriptor(numbers[1]), Descriptor(numbers[2]), Descriptor(numbers[3])};
+    return {Descriptor(numbers[0]), Descriptor(numbers[1]), Descriptor(numbers[2]), Descriptor(numbers[3]),
+            Descriptor(numbers[4])};
   }
 
   struct Words {
@@ -148,8 +149,8 @@ class Spawner {
       end(request.words.ticket);
       return true;
     }
-    const auto [memory, bell, log, disk] = request.detach();
-    start(request.words.ticket, memory, bell, log, disk);
+    const auto [memory, bell, log, files, disk] = request.detach();
+    start(request.words.ticket, memory, bell, log, files, disk);
     return true;
   }
 
@@ -163,7 +164,7 @@ class Spawner {
   }
 
   void start(Ticket ticket, const Descriptor& memory, const Descriptor& bell, const Descriptor& log,
-             const Descriptor& disk) {
+             const Descriptor& files, const Descriptor& disk) {
     const pid_t zygote = getpid();
     const pid_t pid = fork_for([&] {
       setpgid(0, 0);
@@ -187,7 +188,8 @@ class Spawner {
       dup2(log.get(), STDOUT_FILENO);
       dup2(log.get(), STDERR_FILENO);
       Descriptor own_disk(dup2(disk.get(), STDERR_FILENO + 1));
-      closefrom(std::max(own_disk.get(), STDERR_FILENO) + 1);
+      const Descriptor own_files(dup2(files.get(), std::max(own_disk.get(), STDERR_FILENO) + 1));
+      closefrom(own_files.get() + 1);
       if (own_disk.valid()) {
         const rlim_t allowance_bytes = lseek(own_disk.get(), 0, SEEK_END);
         const rlimit longest{allowance_bytes, allowance_bytes};
@@ -197,7 +199,7 @@ class Spawner {
       setrlimit(RLIMIT_NOFILE, &kFiles);
       sandbox_.enter();
       MemoryReserve::forgo();
-      worker::run_worker(*shared, own_bell, std::move(own_disk));
+      worker::run_worker(*shared, own_bell, own_files, std::move(own_disk));
     });
     if (pid < 0) {
       tell({ticket, News::Kind::kRefused, errno});
@@ -304,8 +306,8 @@ Zygote::~Zygote() {
 }
 
 Ticket Zygote::start(const Descriptor& memory, const Descriptor& bell, const Descriptor& log,
-                     const Descriptor& disk) {
-  const std::array numbers{memory.get(), bell.get(), log.get(), disk.get()};
+                     const Descriptor& files, const Descriptor& disk) {
+  const std::array numbers{memory.get(), bell.get(), log.get(), files.get(), disk.get()};
   ask(++last_ticket_, std::span(numbers).first(kDescriptors - (disk.valid() ? 0 : 1)));
   return last_ticket_;
 }

@@ -42,7 +42,7 @@ class Zygote {
   void await_readiness();
   // To `log`, it writes lines that begin with their level. The rest are as for worker::run_worker().
   Ticket start(const Descriptor& memory, const Descriptor& bell, const Descriptor& log,
-               const Descriptor& disk);
+               const Descriptor& files, const Descriptor& disk);
   // Kills the worker and its children.
   void end(Ticket ticket);
   // In case somebody has stopped it.

@@ -130,10 +130,17 @@ double share_of_memo_entries(const MemoEntries& entries) {
 
 Duration time_to_refill_memo(uint64_t group_bytes) { return 20ns * static_cast<int64_t>(group_bytes); }
 
-Duration parting_patience(Duration work, Duration unsaved, const SnapshotCost& last, uint64_t heap_bytes) {
+Duration parting_patience(Duration work, Duration unsaved, const SnapshotCost& last, uint64_t heap_bytes,
+                          double link_bytes_per_second) {
   constexpr int kNegligibleParts = 20;
+  // A wait in vain costs only time, so this takes the part to compress well.
+  constexpr double kBestCompression = 8;
   if (unsaved < std::max<Duration>(1s, work / kNegligibleParts)) return {};
-  const Duration expected = expected_time(last, heap_bytes);
+  const double new_bytes = static_cast<double>(heap_bytes - std::min(heap_bytes, last.heap_bytes));
+  const double sending_seconds =
+      link_bytes_per_second > 0 ? new_bytes / kBestCompression / link_bytes_per_second : 0;
+  const Duration expected =
+      std::max(expected_time(last, heap_bytes), std::chrono::duration_cast<Duration>(sending_seconds * 1s));
   const Duration most = std::min<Duration>(unsaved / 2, 1min);
   return expected > most ? Duration{} : std::min(most, 1s + 8 * expected);
 }

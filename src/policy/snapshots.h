@@ -85,8 +85,10 @@ double share_of_memo_entries(const MemoEntries& entries);
 Duration time_to_refill_memo(uint64_t group_bytes);
 
 // For how long a job that is to stop should wait for a last snapshot. `work` is all of its time so far, and
-// `unsaved` is the part of that which is in no snapshot.
-Duration parting_patience(Duration work, Duration unsaved, const SnapshotCost& last, uint64_t heap_bytes);
+// `unsaved` is the part of that which is in no snapshot. The rate is that of a link which a part must cross,
+// or 0.
+Duration parting_patience(Duration work, Duration unsaved, const SnapshotCost& last, uint64_t heap_bytes,
+                          double link_bytes_per_second = 0);
 // The time that a slow root must have lost before it hands its job over.
 Duration price_of_moving(uint64_t rollbacks, const SnapshotCost& last, uint64_t heap_bytes);
 

@@ -36,26 +36,41 @@ bool Arrivals::split(const wire::Split& split) {
   }
   part.stock.set_sieve(blob::Stock::Sieve::kOpaqueInUse);
   try {
-    part.loader.emplace(run_, part.stock, /*spills=*/true, split);
+    part.loader.emplace(run_, part.stock, split).survey(/*spills=*/true);
   } catch (const Error&) {
     failure_ = std::current_exception();
   }
   return true;
 }
 
+Files Arrivals::files() {
+  Files all;
+  try {
+    for (Part& part : parts_) {
+      if (failure_ || part.is_annexed) continue;
+      if (!part.loader) part.loader.emplace(run_, part.stock);
+      all.insert(part.loader->files().begin(), part.loader->files().end());
+    }
+  } catch (const Error&) {
+    failure_ = std::current_exception();
+  }
+  return all;
+}
+
 LoadedPart Arrivals::load(const wire::Begin& order, graph::CrossingsJoiner& joiner, Time now) {
+  uint64_t bytes = order.heap_bytes();
+  for (const auto& [file, size_bytes] : files()) bytes += size_bytes;
   std::deque<Part> parts = std::exchange(parts_, {});
   if (failure_) std::rethrow_exception(failure_);
-  const bool spills =
-      kOverflow || order.heap_bytes() >= policy::most_loaded_bytes(run_.machine.heap().limit_bytes());
+  const bool spills = kOverflow || bytes >= policy::most_loaded_bytes(run_.machine.heap().limit_bytes());
   // They collect, so they come first.
   for (; !parts.empty() && parts.back().is_annexed; parts.pop_back())
     parts.back().loader.value().load(joiner, now);
   LoadedPart all;
   for (uint32_t number = 0; !parts.empty(); parts.pop_front(), ++number) {
     Part& part = parts.front();
-    if (!part.loader) part.loader.emplace(run_, part.stock, spills);
-    LoadedPart loaded = part.loader->load(joiner, now);
+    part.loader.value().survey(spills);
+    LoadedPart loaded = part.loader.value().load(joiner, now);
     all.log += loaded.log;
     if (order.has_base_part() && order.base_part() == number)
       all.recollection = std::move(loaded.recollection);

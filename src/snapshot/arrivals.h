@@ -18,6 +18,8 @@ class Arrivals {
   void add(const wire::Piece& piece);
   // Returns whether that was the second for its part.
   bool split(const wire::Split& split);
+  // Once all pieces have come: the files of stored data that load() needs.
+  Files files();
   // Gives all their logs, and the recollection of the order's `base_part`. Otherwise it is like PartLoader.
   LoadedPart load(const wire::Begin& order, graph::CrossingsJoiner& joiner, Time now);
 

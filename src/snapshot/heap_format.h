@@ -7,6 +7,8 @@
 //   an object in the slab of its holder        kNear + its distance in bytes from the holder + its tag
 //   another object                             its slab's number + 1, from bit 32; its offset; its tag
 //   a Remote                                   kRemoteSlab, from bit 32; eight times its number
+//   a string that maps a file of stored data   kRemoteSlab, from bit 32; eight times the file's number; its
+//   tag
 //
 // Distances repeat, so they compress well.
 //

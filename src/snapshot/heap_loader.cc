@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "blob/team.h"
 #include "machine/spill/bales.h"
+#include "machine/stored_data.h"
 #include "policy/snapshots.h"
 #include "snapshot/heap_format.h"
 #include "snapshot/intact_tracts.h"
@@ -177,7 +178,10 @@ class HeapLoader::Work {
   [[nodiscard]] Value decode(uint64_t bits) const {
     if (is_written_as_it_is(Value{bits})) return {bits};
     const auto offset = static_cast<uint32_t>(bits);
-    if (bits >> 32 == kRemoteSlab) return loaded_.stand_ins.at(offset / sizeof(uint64_t));
+    if (bits >> 32 == kRemoteSlab) {
+      return Value{bits}.is_evaluated() ? machine_.stored_data().mapped().at(offset / sizeof(uint64_t))
+                                        : loaded_.stand_ins.at(offset / sizeof(uint64_t));
+    }
     const size_t number = (bits >> 32) - 1;
     const bool is_small = offset < sizes_.at(number).small_words * sizeof(uint64_t);
     const std::span<uint64_t> slab = slabs_[2 * number + (is_small ? 0 : 1)];

@@ -31,8 +31,9 @@ class HeapLoader {
   HeapLoader(machine::Machine& machine, blob::Input& in, bool spills, Split split = {});
   ~HeapLoader();
 
-  // Once, with the evaluators stopped. It never collects. If it throws Error, the machine must not run again.
-  // An annex must then make a major collection before anything else looks at its bales.
+  // Once, with the evaluators stopped, and with the files that the writer found mapped. It never collects. If
+  // it throws Error, the machine must not run again. An annex must then make a major collection before
+  // anything else looks at its bales.
   LoadedHeap load();
 
  private:

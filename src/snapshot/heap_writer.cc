@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "machine/spill/bales.h"
+#include "machine/stored_data.h"
 #include "snapshot/heap_format.h"
 #include "snapshot/marking.h"
 
@@ -66,7 +67,16 @@ void HeapWriter::trace() {
   } while (keep_used_cells());
 }
 
+void HeapWriter::visit_string(Value string) {
+  for (const auto& [file, mapped] : machine_.stored_data().mapped()) {
+    if (mapped == string) return void(files_.emplace(string.bits, file));
+  }
+  Slab& slab = slabs_.cover(string.object());
+  if (!slab.has(string.object())) slab.mark(string.object(), string.header().words());
+}
+
 void HeapWriter::visit(Value value) {
+  if (value.is_evaluated()) return visit_string(value);
   if (value.kind() == Kind::Remote && !machine::is_spilled(value) && !replaced_.contains(value.bits))
     replaced_.emplace(value.bits, replace_(value));
   if (const Value settled = settle(value); settled != value) return push(settled);
@@ -112,6 +122,8 @@ std::optional<uint64_t> HeapWriter::find(Value value) const {
   if (is_written_as_it_is(value)) return value.bits;
   if (const Slab* slab = slabs_.find(value.object()); slab != nullptr && slab->has(value.object()))
     return (slab->number() + 1) << 32 | slab->words_before(value.object()) * sizeof(uint64_t) | value.tag();
+  if (const auto file = files_.find(value.bits); file != files_.end())
+    return kRemoteSlab << 32 | file->second * sizeof(uint64_t) | value.tag();
   const auto found = remote_numbers_.find(value.bits);
   if (found == remote_numbers_.end()) return std::nullopt;
   return kRemoteSlab << 32 | found->second * sizeof(uint64_t);

@@ -39,6 +39,8 @@ class HeapWriter {
   [[nodiscard]] std::span<const Value> remotes() const { return remotes_; }
   [[nodiscard]] bool has_task(machine::TaskId id) const { return tasks_.contains(id); }
   [[nodiscard]] bool has(Value value) const;
+  // The strings of stored data that have been found, which are not written. By their bits, with their files.
+  [[nodiscard]] const std::map<uint64_t, uint64_t>& files() const { return files_; }
   // Whether it has found a value that has failed as lost.
   [[nodiscard]] bool has_loss() const { return has_loss_; }
 
@@ -51,8 +53,9 @@ class HeapWriter {
  private:
   [[nodiscard]] Value settle(Value value) const;
   void push(Value value);
-  // For a Remote, a blackhole or a failure.
+  // For a Remote, a blackhole, a failure or a long string.
   void visit(Value value);
+  void visit_string(Value string);
   bool keep_used_cells();
 
   // Nothing unless it has been traced. The second throws Error then.
@@ -81,6 +84,7 @@ class HeapWriter {
   absl::flat_hash_map<uint64_t, Value> replaced_;
   absl::flat_hash_map<uint64_t, uint64_t> remote_numbers_;
   std::vector<Value> remotes_;
+  std::map<uint64_t, uint64_t> files_;
   bool has_loss_ = false;
   size_t spilled_bytes_ = 0;
   std::vector<uint64_t> lots_;  // Of the cellar, by number.

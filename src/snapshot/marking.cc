@@ -5,6 +5,7 @@
 #include "base/time.h"
 #include "blob/scratch.h"
 #include "blob/team.h"
+#include "machine/stored_data.h"
 
 namespace lazuli::snapshot {
 namespace {
@@ -117,8 +118,9 @@ class Marker {
       if (slab->has(object)) continue;
       __builtin_prefetch(object + kWordsAhead);
       const Header header{*object};
-      if (!value.is_evaluated() &&
-          (header.kind() == Kind::Remote || header.kind() == Kind::Failure || header.is_blackhole()))
+      if (value.is_evaluated()
+              ? header.kind() == Kind::Bytes && header.byte_count() >= machine::StoredData::kLeastBytes
+              : header.kind() == Kind::Remote || header.kind() == Kind::Failure || header.is_blackhole())
         left_.push_back(value);
       else if (pending.mark(*slab, object, header.words()))
         size = scan({&value.pointer(0), header.pointer_count()}, size, size < wide_size);

@@ -7,8 +7,9 @@
 
 namespace lazuli::snapshot {
 
-// The roots must point into the heap. Links are skipped. It neither marks nor passes Remotes, blackholes and
-// failures, whose meaning only one thread may look up, and returns those, with repeats.
+// The roots must point into the heap. Links are skipped. It neither marks nor passes Remotes, blackholes,
+// failures and strings that may be stored data, whose meaning only one thread may look up, and returns those,
+// with repeats.
 std::vector<Value> mark_from(std::vector<Value> roots, Slabs& slabs, size_t threads);
 
 }  // namespace lazuli::snapshot

@@ -90,6 +90,7 @@ wire::Summary write_part(const Run& run, const Extras& extras, Recollection last
   const std::string arrays = write_shared_arrays(run.global_heap.innards(), heap);
   const std::string strings = write_stored_strings(run.machine, heap);
   out.write_sized(run.fingerprint.view());
+  out.write_sized(write_files(heap));
   out.write_sized(extras.board);
   out.write_sized(extras.log);
   out.write_sized(experience);
@@ -111,20 +112,26 @@ wire::Summary write_part(const Run& run, const Extras& extras, Recollection last
   return summary;
 }
 
-PartLoader::PartLoader(const Run& run, blob::Stock& stock, bool spills, const wire::Split& split)
+PartLoader::PartLoader(const Run& run, blob::Stock& stock, const wire::Split& split)
     : run_(run), stock_(stock), split_(split), in_(stock, run.threads()) {
   if (in_.read_sized() != run.fingerprint.view())
     throw Error("it was written in other formats, or with other code");
+  files_ = read_files(in_.read_sized());
   for (std::string_view* section :
        {&board_, &log_, &experience_, &entries_, &arrays_, &strings_, &work_, &crossings_})
     *section = in_.read_sized();
-  heap_.emplace(run.machine, in_, spills,
-                Split{{split.annex_bytes().begin(), split.annex_bytes().end()}, split.own_keeper()});
+}
+
+void PartLoader::survey(bool spills) {
+  if (heap_) return;
+  heap_.emplace(run_.machine, in_, spills,
+                Split{{split_.annex_bytes().begin(), split_.annex_bytes().end()}, split_.own_keeper()});
 }
 
 LoadedPart PartLoader::load(graph::CrossingsJoiner& joiner, Time now) {
-  LoadedHeap heap = heap_.value().load();
   const bool is_annex = split_.own_keeper() > 0;
+  if (!is_annex) map_files(run_.machine, files_);
+  LoadedHeap heap = heap_.value().load();
   for (const auto& [name, keeper, value] : heap.shared_lots) {
     const net::Peer writer = net::Peer::from_bytes(split_.writer());
     const net::Peer other = net::Peer::from_bytes(split_.keepers(is_annex ? 0 : static_cast<int>(keeper)));

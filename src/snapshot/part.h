@@ -46,6 +46,7 @@
 #include "snapshot/heap_loader.h"
 #include "snapshot/recollection.h"
 #include "snapshot/snapshot.pb.h"
+#include "snapshot/stored_strings.h"
 
 namespace lazuli::snapshot {
 
@@ -84,11 +85,15 @@ struct LoadedPart {
   Recollection recollection;
 };
 
-// Its two steps are those of HeapLoader, but that an annex collects by itself.
+// survey() and load() are the two steps of HeapLoader, but that an annex collects by itself.
 class PartLoader {
  public:
-  PartLoader(const Run& run, blob::Stock& stock, bool spills, const wire::Split& split = {});
+  PartLoader(const Run& run, blob::Stock& stock, const wire::Split& split = {});
 
+  // The machine must have been given these before load(), unless it is an annex.
+  [[nodiscard]] const Files& files() const { return files_; }
+  // Only the first call counts.
+  void survey(bool spills);
   LoadedPart load(graph::CrossingsJoiner& joiner, Time now);
 
  private:
@@ -96,6 +101,7 @@ class PartLoader {
   blob::Stock& stock_;
   wire::Split split_;
   blob::Input in_;
+  Files files_;
   std::string_view board_;
   std::string_view log_;
   std::string_view experience_;

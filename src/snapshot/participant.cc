@@ -75,6 +75,9 @@ void Participant::on_order(const wire::Order& order, Time now) {
       if (order.base() == 0) last_ = {};
       if (order.base() == epoch_ && !next_.empty()) last_ = Recollection::parse(std::exchange(next_, {}));
       return;
+    case wire::Order::kPrepare:
+      awaited_files_ = arrivals_.files();
+      return;
     case wire::Order::kBegin:
       return begin(order.begin(), now);
     case wire::Order::kJoin:
@@ -95,6 +98,16 @@ void Participant::on_order(const wire::Order& order, Time now) {
     case wire::Order::BODY_NOT_SET:
       throw Error("empty order about a snapshot");
   }
+}
+
+void Participant::await_files() {
+  if (!awaited_files_) return;
+  std::erase_if(*awaited_files_, [&](const auto& entry) { return host_.await_file(entry.first); });
+  if (!awaited_files_->empty()) return;
+  awaited_files_.reset();
+  wire::Notice notice;
+  notice.set_prepared(true);
+  host_.tell_node(std::move(notice));
 }
 
 void Participant::begin(const wire::Begin& order, Time now) {
@@ -188,6 +201,7 @@ size_t Participant::room_for_a_part() const {
 }
 
 Time Participant::serve(Time now) {
+  await_files();
   if (is_held_ && may_release_ && (!joiner_ || joiner_->is_done())) {
     is_held_ = false;
     host_.pause_for(now, [&] { host_.on_all_loaded(); });

@@ -29,6 +29,8 @@ class Participant {
     virtual void pause_for(Time& now, absl::FunctionRef<void()> work) = 0;
     // In that pause. It also passes on all the output so far, and says how much that is.
     virtual Extras extras(uint64_t& output_bytes) = 0;
+    // Whether the node has answered about a file of stored data. If not, it is asked.
+    virtual bool await_file(uint64_t file) = 0;
     // After either of these no task runs until on_all_loaded(). Each would only wait for another part, and
     // the node would begin all its sparks, which could then go nowhere else. `share` is as in
     // policy::Placement.
@@ -56,6 +58,7 @@ class Participant {
 
  private:
   void stamp(std::string& message, bool is_own) const;
+  void await_files();
   void begin(const wire::Begin& order, Time now);
   void cut(uint32_t epoch, Time now);
   std::unique_ptr<Writing> start_writing(uint32_t epoch);
@@ -69,6 +72,7 @@ class Participant {
   uint32_t epoch_ = 0;
 
   Arrivals arrivals_{run_};
+  std::optional<Files> awaited_files_;  // Between Order.prepare and its answer.
   std::optional<graph::CrossingsJoiner> joiner_;
   bool is_restored_ = false;
   bool is_joining_ = false;

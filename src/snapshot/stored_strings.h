@@ -1,8 +1,12 @@
 // Which strings of a part are files of stored data: see Note [Stored data]. If a restored node did not know,
-// it would send its string to the others, and each would keep one copy for every node. Both calls need the
+// it would send its string to the others, and each would keep one copy for every node. The calls need the
 // evaluators stopped.
+//
+// A string that maps its node's copy is not written: the part names its file, and its host maps that.
 #pragma once
 
+#include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
 
@@ -11,9 +15,16 @@
 
 namespace lazuli::snapshot {
 
-// Once the heap has been traced.
+// The size of each, by its number in machine::InputPiece.
+using Files = std::map<uint64_t, uint64_t>;
+
+// These two are called once the heap has been traced.
+std::string write_files(const HeapWriter& writer);
 std::string write_stored_strings(machine::Machine& machine, HeapWriter& writer);
-// Throws Error on malformed bytes.
+// These two throw Error on malformed bytes.
+Files read_files(std::string_view bytes);
 void load_stored_strings(machine::Machine& machine, std::string_view bytes, const LoadedHeap& loaded);
+// Before the heap is loaded. Throws OutOfMemory unless the node has given a copy of each.
+void map_files(machine::Machine& machine, const Files& files);
 
 }  // namespace lazuli::snapshot

@@ -86,6 +86,8 @@ class Evaluation : public Work,
   [[nodiscard]] uint64_t evictions() const { return guard_.evictions(); }
   machine::Board& board() { return machine_.board(); }
   InputCache& input() { return input_; }
+  // As in wire::Order.
+  void set_is_fetching_files(bool is_fetching);
   // These three are for tests, in which evaluators take turns.
   [[nodiscard]] Duration paused() const { return pauses_.total(); }
   sched::Scheduler& scheduler() { return scheduler_; }
@@ -213,6 +215,7 @@ class Evaluation : public Work,
   size_t watches_ = 0;  // Of all those.
   sched::CodeNumbers code_;
   InputCache input_;
+  bool is_fetching_files_ = false;
   JobLog log_;
   machine::Machine machine_;
   sched::Scheduler scheduler_;

@@ -1,6 +1,7 @@
 // What the loop does for a run: its messages, its timers and its upkeep.
 #include <algorithm>
 
+#include "heap/asleep.h"
 #include "policy/stealing.h"
 #include "policy/threads.h"
 #include "store/store_error.h"
@@ -90,6 +91,11 @@ void Evaluation::on_message(net::Message message, Time now) {
   });
 }
 
+void Evaluation::set_is_fetching_files(bool is_fetching) {
+  is_fetching_files_ = is_fetching;
+  news_ |= kAttention;
+}
+
 void Evaluation::pause_for(Time& now, absl::FunctionRef<void()> work) {
   now = context_.clock.read(now);
   perform(Activity::kCollecting, now, work);
@@ -165,7 +171,7 @@ Time Evaluation::due(Time now) const {
 void Evaluation::attend(Time& now) {
   attended_at_ = now;
   if (const uint8_t news = news_.fetch_and(kOutput) & ~kOutput; news != 0) follow_evaluators(news, now);
-  if (input_.exchange()) scheduler_.tasks().wake_readers_of_input();
+  if (input_.exchange(machine_.stored_data())) scheduler_.tasks().wake_readers_of_input();
   if (input_.is_gone()) end({Ending::Kind::kClusterError, std::string(store::kLostInputMessage)});
   if (now >= bundles_.due() || (bundles_.has_results() && scheduler_.next_work(now) > now))
     perform(Activity::kCommunicating, now, [&] { bundles_.answer(now_); });
@@ -189,8 +195,9 @@ void Evaluation::attend(Time& now) {
   if (ending_) return;
   const std::optional<sched::CoreUse> use = core_meter_.sample(timeline_.own_totals().busy());
   crowding_.step(use, now);
-  if (policy::kStragglers && use && pace_.note(*use, context_.clock)) stealing_.on_pace(pace_, now);
-  stealing_.rest_until(crowding_.rests_until());
+  if (policy::kStragglers && use && pace_.note(*use, heap::time_asleep(), context_.clock))
+    stealing_.on_pace(pace_, now);
+  stealing_.rest_until(is_fetching_files_ ? kNever : crowding_.rests_until());
   next_timer_ = std::min(stealing_.step(now), bundles_.due());
   used_bytes_ = guard_.used_bytes();
   if (machine_.heap().statistics().major_collections != collections_at_restore_) restored_bytes_ = 0;

@@ -9,6 +9,7 @@
 #include "graph/snapshots/innards.h"
 #include "machine/heap_summary.h"
 #include "machine/spill/bales.h"
+#include "machine/stored_data.h"
 #include "worker/evaluation.h"
 
 namespace lazuli::worker {
@@ -156,6 +157,8 @@ void Evaluation::count(wire::Tally& tally) {
   more("holds_dropped", graph.holds_dropped);
   const graph::Sizes sizes = global_heap_.sizes();
   more("live_bytes", live_bytes);
+  more("mapped_bytes", machine_.stored_data().mapped_bytes());
+  more("max_node_mapped_bytes", machine_.stored_data().mapped_bytes());
   more("addresses", sizes.addresses);
   more("placeholders", sizes.placeholders);
   more("copies", sizes.copies);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "machine/input.h"
+#include "machine/stored_data.h"
 #include "store/limits.h"
 
 namespace lazuli::worker {
@@ -14,7 +15,8 @@ constexpr uint64_t kChunksAhead = 2;
 
 }  // namespace
 
-InputCache::InputCache(Seam& node, const wire::Spec& spec) : node_(node), files_(1) {
+InputCache::InputCache(Seam& node, const wire::Spec& spec)
+    : node_(node), files_(1), first_stored_file_(1 + spec.files_size()) {
   uint64_t begin = 0;
   for (const store::AttachedFile& file : spec.files()) {
     files_.push_back({begin, file.size_bytes()});
@@ -30,6 +32,11 @@ std::optional<std::string_view> InputCache::chunk(uint64_t number) {
   const machine::InputPiece piece(number);
   const auto& [begin, size_bytes] = files_.at(piece.file);
   if (piece.is_size()) return machine::InputPiece::of_size(size_bytes);
+  if (piece.is_whole()) {
+    const auto data = static_cast<uint32_t>(piece.file - first_stored_file_);
+    if (wanted_files_.insert(data).second) file_wishes_.push_back(data);
+    return std::nullopt;
+  }
   const uint64_t end = begin + size_bytes;
   const uint64_t index = begin / kChunkBytes + piece.index;
   const uint64_t from = std::max(begin, index * kChunkBytes);
@@ -48,18 +55,38 @@ const std::string* InputCache::find_or_ask(uint64_t index, size_t most_wanted) {
   return nullptr;
 }
 
+void InputCache::ask_for_file(uint32_t data, bool is_vital) {
+  wire::Notice notice;
+  notice.mutable_wants_file()->set_data(data);
+  notice.mutable_wants_file()->set_is_vital(is_vital);
+  node_.tell(std::move(notice));
+}
+
+bool InputCache::demand_file(uint64_t file) {
+  if (file < first_stored_file_ || file >= files_.size()) return false;
+  const auto data = static_cast<uint32_t>(file - first_stored_file_);
+  if (wanted_files_.insert(data).second) ask_for_file(data, /*is_vital=*/true);
+  return true;
+}
+
 void InputCache::on_arrival(const wire::Order::Input& input) {
   is_gone_ = is_gone_ || !input.has_chunk();
   if (input.has_chunk()) arrivals_.emplace_back(input.index(), input.chunk());
 }
 
-bool InputCache::exchange() {
+bool InputCache::exchange(machine::StoredData& stored_data) {
   for (const uint64_t index : std::exchange(wishes_, {})) {
     wire::Notice notice;
     notice.set_wants_input(index);
     node_.tell(std::move(notice));
   }
-  if (arrivals_.empty()) return false;
+  for (const uint32_t data : std::exchange(file_wishes_, {})) ask_for_file(data, /*is_vital=*/false);
+  if (arrivals_.empty() && copies_.empty()) return false;
+  for (auto& [data, copy] : std::exchange(copies_, {})) {
+    wanted_files_.erase(data);
+    const uint64_t file = first_stored_file_ + data;
+    stored_data.give(file, files_.at(file).size_bytes, std::move(copy));
+  }
   for (auto& arrival : std::exchange(arrivals_, {})) {
     wanted_.erase(arrival.first);
     chunks_.push_back(std::move(arrival));

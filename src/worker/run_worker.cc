@@ -9,6 +9,7 @@
 #include <new>
 #include <utility>
 
+#include "base/descriptor_passing.h"
 #include "base/memory.h"
 #include "code/loader.h"
 #include "machine/machine.h"
@@ -66,9 +67,10 @@ void let_signals_interrupt() {
 
 class Loop : private Seam, private Cores::Host {
  public:
-  Loop(SharedMemory& shared, const Descriptor& bell, Descriptor disk)
+  Loop(SharedMemory& shared, const Descriptor& bell, const Descriptor& files, Descriptor disk)
       : shared_(shared.head()),
         bell_(bell),
+        files_(files),
         disk_(std::move(disk)),
         reader_(shared.to_worker(), SIZE_MAX),
         writer_(shared.to_node()) {}
@@ -146,6 +148,9 @@ class Loop : private Seam, private Cores::Host {
   }
 
   void obey(const wire::Order& order) {
+    if (order.has_file())
+      return worker_->on_file(order.file().data(),
+                              order.file().has_copy() ? receive_descriptor(files_) : Descriptor());
     if (!order.has_start()) return worker_->on_order(order, now());
     // It may be the next row of a sweep.
     threads_.reset();
@@ -189,6 +194,7 @@ class Loop : private Seam, private Cores::Host {
 
   SharedMemory::Head& shared_;
   const Descriptor& bell_;
+  const Descriptor& files_;
   Disk disk_;
   LetterReader reader_;
   LetterWriter writer_;
@@ -211,11 +217,11 @@ void prepare_for_workers() {
   std::ignore = Hash::of({});
 }
 
-void run_worker(SharedMemory& shared, const Descriptor& bell, Descriptor disk) {
+void run_worker(SharedMemory& shared, const Descriptor& bell, const Descriptor& files, Descriptor disk) {
   RefusedAddresses::watch();
   std::set_new_handler(exit_for_want_of_memory);
   let_signals_interrupt();
-  Loop(shared, bell, std::move(disk)).run();
+  Loop(shared, bell, files, std::move(disk)).run();
 }
 
 }  // namespace lazuli::worker

@@ -10,7 +10,9 @@ namespace lazuli::worker {
 // worker could run here.
 void prepare_for_workers();
 
-// Serves its node until that kills it. `bell` is an eventfd that wakes the node.
-[[noreturn]] void run_worker(SharedMemory& shared, const Descriptor& bell, Descriptor disk);
+// Serves its node until that kills it. `bell` is an eventfd that wakes the node, and the node sends its
+// copies of stored data through `files`.
+[[noreturn]] void run_worker(SharedMemory& shared, const Descriptor& bell, const Descriptor& files,
+                             Descriptor disk);
 
 }  // namespace lazuli::worker

@@ -13,6 +13,8 @@
 //   node's worker. While 64 MiB are queued for that node, it takes no more.
 // - Gives output, counters or a part of a snapshot, or asks for input: checks and bounds them, and does the
 //   rest itself. Each is at most 4 MiB.
+// - Asks for a whole file of its job's stored data: sends a descriptor of its sealed copy, up to four times
+//   `--node-memory` in all. The worker reads any more in chunks.
 // - Says how many cores it could use: grants its share. It charges, and reports, the processor time that the
 //   kernel has counted for the worker and its children.
 // - Needs its code: passes the blocks, which both check against their hashes. A node keeps the last 8 MiB of

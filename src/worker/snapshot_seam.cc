@@ -1,5 +1,6 @@
 #include "worker/snapshot_seam.h"
 
+#include "machine/stored_data.h"
 #include "worker/evaluation.h"
 #include "worker/wire.h"
 
@@ -67,6 +68,10 @@ snapshot::Extras SnapshotSeam::extras(uint64_t& output_bytes) {
     extras.sparks.push_back(thunk);
   }
   return extras;
+}
+
+bool SnapshotSeam::await_file(uint64_t file) {
+  return evaluation_->machine_.stored_data().has_answer(file) || !evaluation_->input_.demand_file(file);
 }
 
 void SnapshotSeam::on_cannot_restore() { evaluation_->end({Ending::Kind::kLost}); }

@@ -45,6 +45,7 @@ class SnapshotSeam : public Seam, private snapshot::Participant::Host {
  private:
   void pause_for(Time& now, absl::FunctionRef<void()> work) override;
   snapshot::Extras extras(uint64_t& output_bytes) override;
+  bool await_file(uint64_t file) override;
   void on_crowded(double share) override;
   void on_all_loaded() override;
   void on_restored(std::string_view log) override;

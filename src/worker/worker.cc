@@ -122,6 +122,8 @@ void Worker::on_order(const wire::Order& order, Time now) {
       return evaluation_->board().hear(order.board_news());
     case wire::Order::kInput:
       return evaluation_->input().on_arrival(order.input());
+    case wire::Order::kIsFetchingFiles:
+      return evaluation_->set_is_fetching_files(order.is_fetching_files());
     case wire::Order::kRoomBytes:
       if (!evaluation_->ending()) ++rooms_heard_;
       return evaluation_->set_room(order.room_bytes());
@@ -145,9 +147,14 @@ void Worker::on_order(const wire::Order& order, Time now) {
     case wire::Order::kStop:
       return stop();
     case wire::Order::kStart:
+    case wire::Order::kFile:
     case wire::Order::BODY_NOT_SET:
       throw Error("a running worker cannot carry out order {}", static_cast<int>(order.body_case()));
   }
+}
+
+void Worker::on_file(uint32_t data, Descriptor copy) {
+  if (!is_stopped_) evaluation_->input().on_file(data, std::move(copy));
 }
 
 void Worker::follow_roster(const wire::Order::Roster& order) {

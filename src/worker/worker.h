@@ -27,6 +27,8 @@ class Worker {
   // These two throw Error on a malformed message.
   void on_message(net::Message message, Time now);
   void on_order(const wire::Order& order, Time now);
+  // For Order.file. The descriptor is not valid if the node has no copy.
+  void on_file(uint32_t data, Descriptor copy);
   // Advances `now`, and returns when to call it again. It must follow the two calls above at once.
   Time serve(Time& now);
   // Fails the run after an exception from one of these calls. Only serve() may follow.

@@ -6,7 +6,7 @@ lazuli_pytest(cluster_jobs SHARE 50 CORES_PER_WORKER 2 LABELS quick ARGUMENTS ${
 lazuli_pytest(open_bugs SHARE 75 CORES_PER_WORKER 1 COST 700 ARGUMENTS ${here}/open)
 
 set(append _ZN6lazuli6worker6JobLog6appendESt17basic_string_viewIcSt11char_traitsIcEE)
-set(run_worker _ZN6lazuli6worker10run_workerERNS0_12SharedMemoryERKNS_10DescriptorES3_)
+set(run_worker _ZN6lazuli6worker10run_workerERNS0_12SharedMemoryERKNS_10DescriptorES5_S3_)
 add_executable(lazuli-unsafe ${PROJECT_SOURCE_DIR}/src/cli/main.cc unsafe_trace.cc)
 target_compile_definitions(lazuli-unsafe PRIVATE LAZULI_VERSION="${PROJECT_VERSION}" APPEND="${append}"
                                                  RUN_WORKER="${run_worker}")

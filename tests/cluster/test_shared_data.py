@@ -46,6 +46,23 @@ def warm(cluster, main, table):
     wait_for(is_warm, "every node to read the data", 200)
 
 
+def test_a_job_maps_its_file_so_that_neither_snapshots_nor_a_cache_that_is_cut_short_touch_it(make_cluster, program):
+    cluster, main, table = make_cluster(3, "--threads", 1), program(SEARCH), random.Random(2).randbytes(2 * MIB + 5)
+    cluster.ok("put", "t", "-", input=table)
+    job = cluster.submit("--time-limit=200", "--data=t", main, "--", 400)
+
+    def is_mapped_and_saved():
+        stats = cluster.status(job)["stats"]
+        return stats.get("mapped_bytes") == 3 * len(table) and stats.get("snapshots")
+
+    wait_for(is_mapped_and_saved, "every node to map the file")
+    for path in cached(cluster):
+        path.write_bytes(b"")
+    assert cluster.ok("result", "--wait", job) == expected(table, 400)
+    stats = cluster.status(job)["stats"]
+    assert stats["snapshot_bytes"] < len(table) and not stats["later_runs"]
+
+
 def test_nodes_read_their_own_copies_whatever_becomes_of_them(make_cluster, program):
     cluster, main, table = make_cluster(3, "--threads", 1), program(SEARCH), random.Random(1).randbytes(4 * MIB + 5)
     cluster.ok("put", "t", "-", input=table)

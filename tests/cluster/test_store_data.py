@@ -207,6 +207,9 @@ def test_a_node_keeps_its_cache_and_mends_it(replicas, reading):
     for path in cached:
         path.write_bytes(path.read_bytes()[::-1])
     assert chunks_after_a_job().keys() == cached.keys()
+    replicas.stop("node")  # It still has a sound copy in memory.
+    replicas.node()
+    assert chunks_after_a_job().keys() == cached.keys()
     wait_for(lambda: replicas.log("node").count("does not match its hash") == 4, "the node to tell of the damage")
 
 

@@ -31,6 +31,7 @@ using Words = std::vector<std::string>;
 SharedMemory* shared = nullptr;
 int bell = -1;
 int disk_file = -1;
+int files_pipe = -1;
 
 [[noreturn]] void sleep_for_ever() {
   for (;;) std::this_thread::sleep_for(1s);
@@ -49,6 +50,7 @@ std::string try_calls(const std::string& file, pid_t victim) {
       {"unlink", [&] { return unlink(file.c_str()); }},
       {"execve", [&] { return execve(file.c_str(), nothing.data(), nothing.data()); }},
       {"socket", [] { return socket(AF_INET, SOCK_STREAM, 0); }},
+      {"sendmsg", [] { return sendmsg(files_pipe, nullptr, 0); }},
       {"io_uring", [] { return syscall(SYS_io_uring_setup, 1, nullptr); }},
       {"kill", [&] { return kill(victim, SIGKILL); }},
       {"tgkill", [&] { return tgkill(victim, victim, SIGKILL); }},
@@ -66,8 +68,9 @@ std::string try_calls(const std::string& file, pid_t victim) {
     if (call() >= 0 || errno != EPERM) allowed += name + ' ';
   }
   for (int number = STDERR_FILENO + 1; number < FD_SETSIZE; ++number) {
-    if (number != disk_file && close(number) == 0) allowed += "descriptor ";
+    if (number != disk_file && number != files_pipe && close(number) == 0) allowed += "descriptor ";
   }
+  if (write(files_pipe, &byte, 1) >= 0) allowed += "write ";
   return allowed;
 }
 
@@ -207,9 +210,9 @@ std::string misbehave(const Words& words) {
 
 void real_append(JobLog& log, std::string_view text) asm("__real_" APPEND);
 void unsafe_append(JobLog& log, std::string_view text) asm("__wrap_" APPEND);
-[[noreturn]] void real_run_worker(SharedMemory& memory, const Descriptor& its_bell,
+[[noreturn]] void real_run_worker(SharedMemory& memory, const Descriptor& its_bell, const Descriptor& files,
                                   Descriptor disk) asm("__real_" RUN_WORKER);
-[[noreturn]] void unsafe_run_worker(SharedMemory& memory, const Descriptor& its_bell,
+[[noreturn]] void unsafe_run_worker(SharedMemory& memory, const Descriptor& its_bell, const Descriptor& files,
                                     Descriptor disk) asm("__wrap_" RUN_WORKER);
 
 void unsafe_append(JobLog& log, std::string_view text) {
@@ -217,11 +220,13 @@ void unsafe_append(JobLog& log, std::string_view text) {
   real_append(log, words.at(0) == "unsafe" ? misbehave(words) : std::string(text));
 }
 
-void unsafe_run_worker(SharedMemory& memory, const Descriptor& its_bell, Descriptor disk) {
+void unsafe_run_worker(SharedMemory& memory, const Descriptor& its_bell, const Descriptor& files,
+                       Descriptor disk) {
   shared = &memory;
   bell = its_bell.get();
   disk_file = disk.get();
-  real_run_worker(memory, its_bell, std::move(disk));
+  files_pipe = files.get();
+  real_run_worker(memory, its_bell, files, std::move(disk));
 }
 
 }  // namespace lazuli::worker

@@ -96,6 +96,6 @@ scripted_tests(search SOURCES finds_test.cc nesting_test.cc LABELS quick targets
 scripted_tests(sharing PARTS 4)
 scripted_tests(spill PARTS 4 COST 60 LABELS targets)
 scripted_tests(spreading LABELS targets)
-scripted_tests(stored_data PARTS 2)
+scripted_tests(stored_data SOURCES data_fetch_test.cc PARTS 2)
 scripted_tests(tables LABELS targets)
 scripted_tests(worker_death LABELS quick)

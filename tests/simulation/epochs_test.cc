@@ -11,6 +11,7 @@ namespace {
 struct MockHost : snapshot::Participant::Host {
   MOCK_METHOD(void, pause_for, (Time&, absl::FunctionRef<void()>), (override));
   MOCK_METHOD(snapshot::Extras, extras, (uint64_t&), (override));
+  MOCK_METHOD(bool, await_file, (uint64_t), (override));
   MOCK_METHOD(void, on_crowded, (double), (override));
   MOCK_METHOD(void, on_all_loaded, (), (override));
   MOCK_METHOD(void, on_restored, (std::string_view), (override));

@@ -342,6 +342,31 @@ TEST(Snapshots, AJobThatIsCancelledOrPassesItsLimitTakesALastOne) {
   }
 }
 
+TEST(Snapshots, AJobThatFinishesDuringItsLastOneIsSaved) {
+  const Program program = workload("queens", {"10", "4"});
+  spdlog::set_level(spdlog::level::off);
+  const ClusterOptions options{.settings = {.snapshots = {.interval = 1h}, .safe_points_per_run = 500},
+                               .slice = 10ms};
+  Cluster unlimited(1, options, program);
+  unlimited.submit();
+  const Time start = unlimited.network().now();
+  ASSERT_TRUE(unlimited.run_until_answered(start + 1h));
+  const Duration length = unlimited.network().now() - start;
+  ASSERT_GT(length, 2s);
+
+  Cluster cluster(1, options, program);
+  cluster.submit();
+  cluster.network().run_for(length - 300ms);
+  for (const net::Address& replica : cluster.replicas()) cluster.network().pause(replica);
+  auto& root = dynamic_cast<node::RootJob&>(*cluster.node(0)->node().jobs().begin()->second);
+  root.on_limit("out of time", cluster.network().now());
+  ASSERT_TRUE(root.is_running());
+  cluster.network().run_for(600ms);
+  for (const net::Address& replica : cluster.replicas()) cluster.network().resume(replica);
+  ASSERT_TRUE(cluster.run_until_answered(cluster.network().now() + 1min));
+  EXPECT_EQ(cluster.answer(), unlimited.answer());
+}
+
 // The root's node does not come back. `fill` is the part of all nodes' memory that the snapshot has.
 void lose_one_of_full_nodes(const Program& program, size_t nodes, uint64_t limit_bytes, double fill) {
   spdlog::set_level(spdlog::level::off);

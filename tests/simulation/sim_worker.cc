@@ -62,6 +62,10 @@ void SimWorker::deliver(net::Message message, Time now) {
   if (!death_) worker_.value().on_message(std::move(message), now);
 }
 
+void SimWorker::give_file(uint32_t data, const Descriptor* copy, Time /*now*/) {
+  if (!death_) worker_.value().on_file(data, Descriptor(copy != nullptr ? dup(copy->get()) : -1));
+}
+
 Time SimWorker::serve(Time& now) {
   std::ignore = relay_.is_congested();  // It forgets the receivers. No ring can fill up here.
   return death_ ? kNever : worker_.value().serve(now);

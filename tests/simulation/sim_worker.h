@@ -37,6 +37,7 @@ class SimWorker : public node::WorkerLink, private worker::Seam {
 
   void order(const wire::Order& order, Time now) override;
   void deliver(net::Message message, Time now) override;
+  void give_file(uint32_t data, const Descriptor* copy, Time now) override;
   Time serve(Time& now) override;
   std::optional<wire::Notice> take_notice() override;
   [[nodiscard]] std::optional<node::Death> death() const override { return death_; }

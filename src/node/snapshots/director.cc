@@ -49,12 +49,14 @@ size_t home_of(const store::SnapshotPart& part, const std::vector<net::Peer>& no
          nodes.begin();
 }
 
-// The counters have only the peak of the fullest node.
+// Of what a part would hold. The counters have only the peak of the fullest node.
 uint64_t fullest_bytes_in(const store::Stats& own, const store::Stats& all) {
   const double share_of_peak =
       store::counter(all, "live_bytes") / std::max(static_cast<double>(all.peak_live_bytes()), 1.0);
-  return static_cast<uint64_t>(std::max(store::counter(own, "live_bytes"),
-                                        share_of_peak * store::counter(all, "max_node_live_bytes")));
+  return static_cast<uint64_t>(
+      std::max({0.0, store::counter(own, "live_bytes") - store::counter(own, "mapped_bytes"),
+                share_of_peak * store::counter(all, "max_node_live_bytes") -
+                    store::counter(all, "max_node_mapped_bytes")}));
 }
 
 store::Snapshot outline_of(const store::Snapshot& snapshot) {
@@ -436,8 +438,11 @@ void Director::on_counted(const store::Stats& own, const store::Stats& all, Time
 Duration Director::parting_patience(Time now) const {
   const bool has_parted = state_ == State::kResting && tree_.cut().epoch() == parting_epoch_;
   if (state_ < State::kResting || state_ > State::kCommitting || !obstacle_.empty() || has_parted) return {};
-  return policy::parting_patience(duration_of(source_.work_seconds()) + (now - tree_.start()),
-                                  now - committed_cut_at_, cost_, fullest_bytes_);
+  const sched::Roster& roster = tree_.roster();
+  const bool crosses_link = roster.size() > 1 && !context_.vault.is_shared();
+  return policy::parting_patience(
+      duration_of(source_.work_seconds()) + (now - tree_.start()), now - committed_cut_at_, cost_,
+      fullest_bytes_, crosses_link ? context_.transport.estimate(roster.at(1)).bytes_per_second : 0);
 }
 
 // One that is under way will do.

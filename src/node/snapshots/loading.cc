@@ -87,7 +87,14 @@ void Loading::begin(Time now) {
   for (snapshot::wire::Order& order : feeder_.take_orders()) order_(std::move(order), now);
   if (const std::optional<wire::Obstacle>& obstacle = feeder_.obstacle()) fail(*obstacle);
   if (!feeder_.is_done()) return;
+  if (!is_host() || spec_.data().empty()) return expand(now);
+  state_ = State::kPreparing;
+  snapshot::wire::Order order;
+  order.set_prepare(true);
+  order_(std::move(order), now);
+}
 
+void Loading::expand(Time now) {
   state_ = State::kExpanding;
   const wire::Restore& restore = spec_.restore();
   snapshot::wire::Order order;
@@ -132,6 +139,7 @@ void Loading::on_message(const net::Peer& from, wire::SnapshotMessage message) {
 
 void Loading::on_notice(const snapshot::wire::Notice& notice) {
   if (notice.surveyed()) feeder_.on_surveyed();
+  if (notice.prepared() && state_ == State::kPreparing) state_ = State::kPrepared;
   if (notice.piece_taken()) {
     feeder_.on_piece_taken();
     waiting_since_ = kNever;
@@ -182,6 +190,7 @@ wire::Loaded Loading::outcome() const {
 
 void Loading::step(Time now) {
   if (state_ == State::kFeeding) begin(now);
+  if (state_ == State::kPrepared) expand(now);
   if (!spec_.has_restore() || tree_.cut().may_join()) return;
   watch_time(now);
   const std::optional<net::Peer>& parent = tree_.parent();

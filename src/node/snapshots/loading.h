@@ -49,7 +49,16 @@ class Loading {
   void step(Time now);
 
  private:
-  enum class State : uint8_t { kNew, kFetching, kAwaitingWorker, kFeeding, kExpanding, kLoaded };
+  enum class State : uint8_t {
+    kNew,
+    kFetching,
+    kAwaitingWorker,
+    kFeeding,
+    kPreparing,
+    kPrepared,
+    kExpanding,
+    kLoaded
+  };
 
   // Of the parts that it is a host or an annex of.
   [[nodiscard]] std::vector<int> indices_for(const net::Peer& node) const;
@@ -58,6 +67,7 @@ class Loading {
   void start_feeder(const std::vector<store::SnapshotPart>& parts);
   // The files of its largest part, if they are where this node would put its own.
   [[nodiscard]] std::vector<RestoredFile> choose_bases() const;
+  void expand(Time now);
   void watch_time(Time now);
   void fail(wire::Obstacle obstacle);
 

@@ -19,9 +19,12 @@ namespace lazuli::sched {
 
 class Pace {
  public:
-  // Returns whether there is a new figure.
-  bool note(const CoreUse& use, const Clock& clock) {
-    recent_ = {recent_.wanted + use.wanted, recent_.had + use.had};
+  // `asleep` is all the time for which this thread has waited for the node's others, as for one that fills a
+  // large array. Returns whether there is a new figure.
+  bool note(const CoreUse& use, Duration asleep, const Clock& clock) {
+    const Duration waited =
+        std::min(asleep - std::exchange(asleep_, asleep), std::max(use.wanted - use.had, Duration{}));
+    recent_ = {recent_.wanted + use.wanted - waited, recent_.had + use.had};
     if (recent_.wanted < policy::kPaceSample) return false;
     const auto [wanted, had] = std::exchange(recent_, {});
     share_ = std::min(seconds(had) / seconds(wanted), 1.0) * clock.speed();
@@ -38,6 +41,7 @@ class Pace {
 
  private:
   CoreUse recent_;
+  Duration asleep_{};
   double share_ = 0;
   Duration lag_{};
 };

@@ -104,7 +104,6 @@ def test_a_job_outlives_a_restart_of_all_machines_though_one_is_early(fleet):
     assert_goes_on(fleet, job, 1, 2, 3)
 
 
-@known_bug("the time that a last snapshot will take is guessed without regard to the links")
 @on_fleets(**NEVER)
 def test_a_job_passes_its_time_limit_only_for_a_snapshot_that_it_then_has(fleet):
     with setting_up():

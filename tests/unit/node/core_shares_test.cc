@@ -16,6 +16,7 @@ constexpr Duration kStep = 1ms;
 struct FakeWorker : WorkerLink {
   void order(const wire::Order& /*order*/, Time /*now*/) override {}
   void deliver(net::Message /*message*/, Time /*now*/) override {}
+  void give_file(uint32_t /*data*/, const Descriptor* /*copy*/, Time /*now*/) override {}
   Time serve(Time& /*now*/) override { return kNever; }
   std::optional<wire::Notice> take_notice() override { return std::nullopt; }
   [[nodiscard]] std::optional<Death> death() const override { return std::nullopt; }

@@ -133,6 +133,8 @@ TEST(Snapshots, HoldUpAStopOnlyToSaveMuchMoreTimeThanThat) {
   EXPECT_LE(parting_patience(100h, 50h, {.elapsed = 50s}, kGiB), 1min);
   EXPECT_EQ(parting_patience(1h, 30s, {}, 0), 0s);
   EXPECT_EQ(parting_patience(10s, 10s, {}, 20 * kGiB), 0s);
+  EXPECT_GT(parting_patience(10min, 2min, {}, kGiB, /*link_bytes_per_second=*/100e6), 2s);
+  EXPECT_EQ(parting_patience(10min, 2min, {}, kGiB, /*link_bytes_per_second=*/1e6), 0s);
 }
 
 TEST(Snapshots, WaitForNodesOnlyIfTooManyAreMissing) {
