@@ -16,6 +16,7 @@
 #include "graph/hints/memo/entry_claims.h"
 #include "graph/hints/placement/gifts.h"
 #include "graph/hints/placement/placement.h"
+#include "graph/hints/reading/forcing.h"
 #include "graph/hints/reading/own_results.h"
 #include "graph/names/compression.h"
 #include "graph/names/tables.h"
@@ -83,9 +84,10 @@ struct GlobalHeap::Parts {
   Unpacker unpacker{tables, regions, copying, dropped_inputs};
   Placement placement{tables, regions};
   OwnResults& own_results = add<OwnResults>(tables, regions, copying.trees);
+  Forcing& forcing = add<Forcing>(tables, copying, guesses);
   RegionExchange& exchange = add<RegionExchange>(tables, regions);
   Fetcher& fetcher = add<Fetcher>(tables, reruns, unpacker, exchange.buyer());
-  Demands& demands = add<Demands>(tables, regions, copying, guesses, packer, fetcher);
+  Demands& demands = add<Demands>(tables, regions, copying, guesses, forcing, packer, fetcher);
   Cycles& cycles = add<Cycles>(tables, fetcher, demands);
   Overruns& overruns = add<Overruns>(tables, copying.costs, copying.sampler, copying.thunks);
   SharedTables& memo_tables = add<SharedTables>(tables);
@@ -292,6 +294,10 @@ bool GlobalHeap::would_wait(Value thunk, Value sibling) {
   return parts_->placement.would_wait(thunk, sibling);
 }
 
+bool GlobalHeap::is_forcing(Value thunk, Value sibling, uint64_t list) {
+  return parts_->forcing.holds_sparks(thunk, sibling, list);
+}
+
 bool GlobalHeap::suits_share(Value thunk, Value sibling) {
   return parts_->regions.heard() + parts_->regions.declared() > 0 && !parts_->hands.has_hand(thunk, sibling);
 }
@@ -400,7 +406,9 @@ Time GlobalHeap::step(Time now) {
   }
   if (parts.demands.size() > 0) parts.own_results.cut_finished();
   Time next = parts.exchange.step(now);
+  parts.forcing.step(now);
   next = std::min(next, parts.demands.step(now));
+  next = std::min(next, parts.forcing.next_step(now));
   parts.overruns.step();
   next = std::min(next, parts.memo_claims.step(now));
   parts.memo_tables.drop_unheld();

@@ -73,6 +73,9 @@ class GlobalHeap {
   // input.
   std::optional<net::Peer> place_for(Value thunk, Value sibling = {}, const net::Peer* sender = nullptr);
   bool would_wait(Value thunk, Value sibling);
+  // Whether the input that two sparks of a list share is being forced, so that they should not leave yet.
+  // `list` tells one list from another. See Note [Forcing].
+  bool is_forcing(Value thunk, Value sibling, uint64_t list);
   // Whether large values move in this job, and the spark has no hand. See Note [Shares].
   bool suits_share(Value thunk, Value sibling);
   Hands& hands();

@@ -73,6 +73,8 @@ struct Counters {
   uint64_t detours = 0;  // Fetches that followed a route, since their holds did not lead to the value.
   uint64_t repairs = 0;
   uint64_t thunks_copied = 0;
+  uint64_t thunks_forced = 0;  // See Note [Forcing].
+  uint64_t forcings_given_up = 0;
   uint64_t findings_read = 0;  // See Note [Findings].
   uint64_t findings_made = 0;
   uint64_t claims_awaited = 0;

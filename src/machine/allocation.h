@@ -1,5 +1,5 @@
 // A call of a primitive that can make an object of any size in one step, with no safe point. It can be
-// weighed before it is made, and put off.
+// weighed before it is made, and put off. So can the calls that Goals::may_show() is asked about.
 #pragma once
 
 #include <algorithm>

@@ -19,18 +19,6 @@ namespace lazuli::machine {
 
 class Machine;
 
-// Gives a task one goal after another, which costs far less than a task for each. Called from inside
-// Machine::run, when the last goal has its value. It may not allocate, collect or run.
-class Goals {
- public:
-  virtual ~Goals() = default;
-  virtual std::optional<Value> next_goal() = 0;
-  // Before an Allocation. If not, the task yields, and makes it when it is next run.
-  virtual bool may_allocate(size_t /*bytes*/) { return true; }
-  // For goals that a task owns, after each of its runs: whether it should go on only once it is needed.
-  virtual bool should_sleep(Duration /*took*/, size_t /*made_bytes*/) { return false; }
-};
-
 struct Outcome {
   enum class Kind : uint8_t {
     Yielded,     // The nursery is full, the output is large, a watch has woken, or someone interrupted.
@@ -42,6 +30,23 @@ struct Outcome {
   };
   Kind kind = Kind::Yielded;
   Value value;
+};
+
+// Gives a task one goal after another, which costs far less than a task for each. Called from inside
+// Machine::run, when the last goal has its value. It may not allocate, collect or run.
+class Goals {
+ public:
+  virtual ~Goals() = default;
+  // A goal that is an immediate only ends the run. The task is then as good as fresh, and must not sleep.
+  virtual std::optional<Value> next_goal() = 0;
+  // Before an Allocation. If not, the task yields, and makes it when it is next run.
+  virtual bool may_allocate(size_t /*bytes*/) { return true; }
+  // Likewise before it writes to the log or begins a search, which the user would see.
+  virtual bool may_show() { return true; }
+  virtual void before_run() {}
+  virtual void after_run(Outcome::Kind /*kind*/) {}
+  // For goals that a task owns, after each of its runs: whether it should go on only once it is needed.
+  virtual bool should_sleep(Duration /*took*/, size_t /*made_bytes*/) { return false; }
 };
 
 // A number that one thread changes, and any reads.

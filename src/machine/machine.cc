@@ -79,9 +79,15 @@ Outcome Machine::run_slice(TaskId id, Goals* goals) {
   mark_dirty(self, id);
   const size_t bytes_before = task.stack.bytes();
   const uint64_t born_old_bytes = heap_.own_born_old_bytes();
+  if (self.goals != nullptr) self.goals->before_run();
   enter(self, task);
   task.added_bytes += heap_.own_born_old_bytes() - born_old_bytes;
   task.stack.merge_updates(heap_);
+  if (task.state.load(std::memory_order_relaxed) == Task::State::Fresh) {  // Its goals have ended the run.
+    task.stack.clear();
+    task.stack.start();
+    self.outcome = {};
+  }
   self.stack_bytes += task.stack.bytes() - bytes_before;
   if (const size_t most_bytes = std::min(heap_.limit_bytes(), Stack::kMaxBytes);
       task.stack.bytes() > most_bytes) {
@@ -96,6 +102,7 @@ Outcome Machine::run_slice(TaskId id, Goals* goals) {
     self.output.clear();
     has_output_ = true;
   }
+  if (self.goals != nullptr) self.goals->after_run(self.outcome.kind);
   end_run(self, task);
   if (self.trouble) std::rethrow_exception(std::exchange(self.trouble, nullptr));
   return self.outcome;

@@ -233,6 +233,7 @@ class Machine : private heap::Roots {
   // Calls `wait` with a limit until it gives something, or the evaluator is wanted elsewhere.
   template <typename Wait>
   auto wait_briefly(const Task& task, const Wait& wait);
+  std::optional<uint64_t> show(Evaluator& self, Primitive primitive, uint64_t a, uint64_t b);
   bool puts_off(Evaluator& self, Primitive primitive, uint64_t a, uint64_t b);
   std::optional<uint64_t> allocate_now(Evaluator& self, Task& task);
   uint64_t constant(uint64_t slot, Header header);

@@ -123,6 +123,8 @@ void Evaluation::count(wire::Tally& tally) {
   more("results_sampled_large", samples.large);
   more("trees_sent", graph.trees_sent);
   more("thunks_copied", graph.thunks_copied);
+  more("thunks_forced", graph.thunks_forced);
+  more("forcings_given_up", graph.forcings_given_up);
   more("findings_read", graph.findings_read);
   more("findings_made", graph.findings_made);
   more("claims_awaited", graph.claims_awaited);

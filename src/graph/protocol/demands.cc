@@ -158,6 +158,13 @@ Time Demands::step(Time now) {
   if (now >= postponed_until_) {
     for (const Id id : std::exchange(postponed_, {})) on_woken(id);
   }
+  std::erase_if(forced_, [&](Id id) {
+    const Demand* demand = demands_.find(id);
+    if (demand == nullptr || demand->stage != Stage::Forcing) return true;
+    if (!forcing_.is_over(demand->ticket.value_or(0))) return false;
+    make_ready(id);
+    return true;
+  });
   const Time next_poll = poll(now);
   bool has_run_tasks = false;
   for (size_t count = ready_.size(); count > 0; --count) {
@@ -250,6 +257,7 @@ bool Demands::advance(Id id) {
 }
 
 bool Demands::answer(Id id, Value value) {
+  if (awaits_forcing(id, value)) return true;
   Demand& demand = demands_[id];
   if (!demand.ahead && demand.is_spark && !is_leaf(value) && tables_.code.has_wanted()) {
     demand.ahead = std::make_unique<Ahead>(tables_, copying_, guesses_,
@@ -267,6 +275,21 @@ bool Demands::answer(Id id, Value value) {
     if (!demand.ahead->run()) return false;
   }
   if (!awaits_verdict(id)) reply(id, demand.value.get(), Plan::Roots::Values);
+  return true;
+}
+
+// What is one spark's alone is its work, and goes as it is.
+bool Demands::awaits_forcing(Id id, Value value) {
+  Demand& demand = demands_[id];
+  if (demand.ahead || is_leaf(value) || demand.peer == kSelf || demand.plan.lends || demand.plan.is_deposit ||
+      demand.plan.budget_bytes == 0 || demand.fetch.only_looks)
+    return false;
+  if (!demand.ticket)
+    demand.ticket = demand.is_spark ? forcing_.force_result(value, demand.plan.code)
+                                    : forcing_.force_fetched(value, demand.fetch.extras);
+  if (forcing_.is_over(*demand.ticket)) return false;
+  demand.stage = Stage::Forcing;
+  forced_.push_back(id);
   return true;
 }
 

@@ -2,7 +2,7 @@
 // request by its lender, and the write-back is its reply. Not thread-safe.
 //
 //   what the request finds     what happens
-//   a value or a failure       its neighbourhood is evaluated ahead, and it is sent
+//   a value or a failure       it is forced, or its neighbourhood is evaluated ahead, and it is sent
 //   a cheap thunk              it is copied to the asker, or else evaluated at once
 //   another thunk              it is lent to the asker, who has nothing better to do, unless it must stay
 //   a constant's thunk         it is lent, once any constant has turned out to be slow
@@ -26,6 +26,7 @@
 #include "graph/codec/regions/regions.h"
 #include "graph/hints/copies/copying.h"
 #include "graph/hints/reading/ahead.h"
+#include "graph/hints/reading/forcing.h"
 #include "graph/hints/reading/guesses.h"
 #include "graph/hints/reading/planner.h"
 #include "graph/hints/reading/redirects.h"
@@ -38,12 +39,13 @@ namespace lazuli::graph {
 
 class Demands final : public Component {
  public:
-  Demands(Tables& tables, Regions& regions, Copying& copying, Guesses& guesses, Packer& packer,
-          Fetcher& fetcher)
+  Demands(Tables& tables, Regions& regions, Copying& copying, Guesses& guesses, Forcing& forcing,
+          Packer& packer, Fetcher& fetcher)
       : tables_(tables),
         regions_(regions),
         copying_(copying),
         guesses_(guesses),
+        forcing_(forcing),
         packer_(packer),
         fetcher_(fetcher) {}
 
@@ -73,6 +75,7 @@ class Demands final : public Component {
     Polled,     // On a thunk, which cannot be watched.
     Watched,    // On a blackhole or a placeholder.
     Postponed,  // Until a lazy array or a tree has been judged.
+    Forcing,    // In forced_.
   };
 
   struct Demand {
@@ -83,6 +86,7 @@ class Demands final : public Component {
     Stage stage = Stage::Ready;
     bool was_tried = false;  // The thunk that it is at has had its chance to be cheap.
     int postponements = 0;
+    std::optional<Forcing::Ticket> ticket;  // Once its value has had its chance to be forced.
     Plan plan;
     uint64_t last_packet = 0;  // To the asker, when the plan was made.
     std::unique_ptr<Ahead> ahead;
@@ -108,6 +112,7 @@ class Demands final : public Component {
   bool advance(Id id);
   bool answer(Id id, Value value);
 
+  bool awaits_forcing(Id id, Value value);
   bool is_unjudged(Value value);
   bool awaits_verdict(Id id);
   Value walk_path(Demand& demand);
@@ -120,6 +125,7 @@ class Demands final : public Component {
   Regions& regions_;
   Copying& copying_;
   Guesses& guesses_;
+  Forcing& forcing_;
   Packer& packer_;
   Fetcher& fetcher_;
   Slab<Demand> demands_;
@@ -130,6 +136,7 @@ class Demands final : public Component {
   std::vector<Id> polled_sparks_;  // Nobody is in a hurry for these.
   std::vector<Id> polled_;
   Time poll_at_{};
+  std::vector<Id> forced_;
   std::vector<Id> postponed_;
   Time postponed_until_{};
   int lazy_packets_ = 0;  // For so many more packets, it is worth looking ahead for thunks.

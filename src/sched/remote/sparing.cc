@@ -124,6 +124,9 @@ bool Sparing::suits(const Group& group, const Appetite& appetite, Time now) {
     return false;
   const std::optional<Duration> each = scheduler_.expected_time(group);
   if (awaits_hands(group) || (each && would_end_last(group, *each, appetite))) return false;
+  if (nodes_ > 1 && (!each || is_worth_lending(group, *each)) &&
+      heap_.is_forcing(group.thunk(), group.sibling(), group.number()))
+    return false;
   if (scheduler_.ballast().holds(group, scheduler_.likely_time(group), appetite.kind == Wish::kIdle, now))
     return false;
   switch (appetite.kind) {

@@ -24,6 +24,7 @@ class Guesses {
 
   // How many nodes share this one's allowance.
   void set_sharers(size_t count) { sharers_ = std::max<size_t>(count, 1); }
+  [[nodiscard]] size_t sharers() const { return sharers_; }
   // So much of what was charged goes to a reader who has not earned it.
   void note_sent(size_t bytes) { sent_bytes_ += bytes; }
   void charge(size_t bytes) {
