@@ -143,6 +143,21 @@ constexpr std::array kRegions{
     Line{"regions", "appends-knot 400", 4},
 };
 
+constexpr std::array kForcing{
+    Line{"forcing", "appends 600 30", 4},      Line{"forcing", "sorted 600 30", 4},
+    Line{"forcing", "lazy 600 30", 4},         Line{"forcing", "late 600 30", 4},
+    Line{"forcing", "selectors 600 30", 4},    Line{"forcing", "state 600 30", 4},
+    Line{"forcing", "searches 600 30", 4},     Line{"forcing", "failing 600 30", 4},
+    Line{"forcing", "traced 600 30", 4},       Line{"forcing", "knot 600 30", 4},
+    Line{"forcing", "rounds 600 30", 4},       Line{"forcing", "rare-error 600 30", 4},
+    Line{"forcing", "rare-spin 600 30", 4},    Line{"forcing", "rare-endless 600 30", 4},
+    Line{"forcing", "rare-huge 600 30", 4},    Line{"forcing", "often-error 600 30", 4},
+    Line{"forcing", "often-loop 600 30", 4},   Line{"forcing", "often-spin 600 30", 4},
+    Line{"forcing", "often-hoard 600 30", 4},  Line{"forcing", "often-trace 600 30", 4},
+    Line{"forcing", "often-search 600 30", 4}, Line{"forcing", "often-sparks 600 30", 4},
+    Line{"forcing", "lazy 3000 60", 8, 512},
+};
+
 constexpr std::array kLosses{
     Line{"losses", "rows 8", 4},
     Line{"losses", "kinds 8", 4},
@@ -216,7 +231,7 @@ constexpr std::array kGroups{
     Group{"minimise", kSearches}, Group{"streams", kStreams},     Group{"alikes", kAlikes, true},
     Group{"charts", kCharts},     Group{"memos", kMemos, true},   Group{"losses", kLosses},
     Group{"regions", kRegions},   Group{"tables", kTables, true}, Group{"idioms", kIdioms},
-    Group{"effects", kEffects},   Group{"gifts", kGifts},
+    Group{"effects", kEffects},   Group{"gifts", kGifts},         Group{"forcing", kForcing},
 };
 
 Group group_for(std::string_view text) {
