@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <iterator>
 #include <utility>
 
 #include "graph/codec/packet.h"
@@ -16,7 +17,6 @@ namespace {
 
 constexpr int64_t kStepsPerRun = 8192;
 constexpr uint64_t kMostClosures = 3;
-constexpr Duration kMostTime = policy::kMostUnits * policy::kUnitTime;
 
 Value field_of(Value object, size_t index) {
   const Value value = load_field(object, index);
@@ -58,6 +58,34 @@ bool is_unwalked(Value object) {
 bool may_be_forced(Value object, Header header, const Tables& tables) {
   return header.is_thunk() && !tables.code.of(header).is_sparked && !is_varying(object, header) &&
          !tables.machine.stored_data().recipe_of(object);
+}
+
+Variables variables_of(Value thunk, Header header) {
+  Variables variables;
+  if (const std::optional<Snapshot> snapshot = Snapshot::of(thunk, header))
+    std::ranges::transform(snapshot->pointers(), std::back_inserter(variables), follow);
+  return variables;
+}
+
+void remove_variables(Variables& variables, const Variables& others) {
+  const auto is_other = [&](Value variable) { return std::ranges::count(others, variable) > 0; };
+  variables.erase(std::ranges::remove_if(variables, is_other).begin(), variables.end());
+}
+
+int64_t count_held(const Variables& variables, int64_t most_objects, std::vector<Value>& scratch) {
+  scratch.assign(variables.begin(), variables.end());
+  int64_t objects = 0;
+  while (!scratch.empty() && objects < most_objects) {
+    const Value object = follow(scratch.back());
+    scratch.pop_back();
+    if (object.is_immediate()) continue;
+    ++objects;
+    const Header header = object.header();
+    if (object.is_evaluated() && (header.kind() != Kind::Constructor || !is_unwalked(object))) continue;
+    if (const std::optional<Snapshot> fields = Snapshot::of(object, header))
+      scratch.insert(scratch.end(), fields->pointers().rbegin(), fields->pointers().rend());
+  }
+  return objects;
 }
 
 std::optional<Walk::Frame> Chore::enter(Value object, uint64_t closures) {
@@ -150,44 +178,18 @@ void Forcer::begin_thunk(Value thunk, Header header) {
   old_code_ = tables_.code.of(header).number;
   allocated_bytes_ = 0;
   ++thunks_;
-  earn(policy::kUnitsPerThunk);
-  const int64_t units = std::min(objects_left_, time_left_ / policy::kUnitTime);
-  if (units >= policy::kFirstUnits) return;
-  const int64_t most_objects = std::min((policy::kMostUnits - units) / policy::kUnitsPerHeldObject,
-                                        chore_->holdable_objects.load(std::memory_order_relaxed));
-  const int64_t objects = weigh(thunk, header, most_objects);
-  chore_->holdable_objects.fetch_sub(objects, std::memory_order_relaxed);
-  steps_left_ -= objects;
-  earn(objects * policy::kUnitsPerHeldObject);
-}
-
-// Counts what the thunk's variables reach, but for those that the last thunk had too.
-int64_t Forcer::weigh(Value thunk, Header header, int64_t most_objects) {
-  const std::optional<Snapshot> snapshot = Snapshot::of(thunk, header);
-  if (!snapshot) return 0;
-  held_.clear();
-  absl::InlinedVector<Value, 8> variables;
-  for (const Value variable : snapshot->pointers()) {
-    variables.push_back(follow(variable));
-    if (!last_variables_.empty() && std::ranges::count(last_variables_, variables.back()) == 0)
-      held_.push_back(variables.back());
-  }
-  last_variables_ = std::move(variables);
-  int64_t objects = 0;
-  while (!held_.empty() && objects < most_objects) {
-    const Value object = follow(held_.back());
-    held_.pop_back();
-    if (object.is_immediate()) continue;
-    ++objects;
-    if (object.is_evaluated() && (!is_unwalked(object) || object.kind() != Kind::Constructor)) continue;
-    if (const std::optional<Snapshot> fields = Snapshot::of(object, object.header()))
-      held_.insert(held_.end(), fields->pointers().rbegin(), fields->pointers().rend());
-  }
-  return objects;
-}
-
-void Forcer::earn(int64_t units) {
-  objects_left_ = std::min(objects_left_ + units, policy::kMostUnits);
+  const Variables variables = variables_of(thunk, header);
+  Variables own = variables;
+  remove_variables(own, last_variables_);
+  remove_variables(own, chore_->shared_variables);
+  last_variables_ = variables;
+  const int64_t held =
+      count_held(own, std::min(policy::kMostHeldObjects, chore_->holdable_objects - held_objects_), held_);
+  held_objects_ += held;
+  steps_left_ -= held;
+  const int64_t units = policy::kUnitsPerThunk + held * policy::kUnitsPerHeldObject;
+  objects_left_ = std::min(objects_left_, policy::kMostSavedObjects) + units;
+  most_time_ = policy::kMostSavedTime + units * policy::kUnitTime;
   time_left_ += units * policy::kUnitTime;
 }
 
@@ -210,7 +212,7 @@ bool Forcer::may_allocate(size_t bytes) {
   constexpr size_t kSmallBytes = size_t{32} << 10;
   if (is_over_) return bytes <= kSmallBytes;
   count_allocation();
-  objects_left_ -= static_cast<int64_t>(std::min(bytes / kBytesPerObject, size_t{policy::kMostUnits}));
+  objects_left_ -= static_cast<int64_t>(bytes / kBytesPerObject);
   if (objects_left_ <= 0 || !has_room(bytes)) return may_show();
   allocated_bytes_ += bytes;
   return true;
@@ -233,13 +235,14 @@ void Forcer::after_run(machine::Outcome::Kind kind) {
   if (is_over_) return;
   count_allocation();
   ++chore_->runs;
+  chore_->holdable_objects -= std::exchange(held_objects_, 0);
   chore_->thunks += std::exchange(thunks_, 0);
   if (kind != machine::Outcome::Kind::Yielded || tables_.machine.sparks().size() > 0) miss();
 }
 
 bool Forcer::should_sleep(Duration took, size_t /*made_bytes*/) {
   const Duration most = policy::kMostChargedTime / (policy::kForcing.is_forced() ? 16 : 1);
-  time_left_ = std::min(time_left_ - std::min(took, most), kMostTime);
+  time_left_ = std::min(time_left_ - std::min(took, most), most_time_);
   if (!is_over_ && !has_credit()) miss();
   return is_over_ && is_in_thunk_;
 }

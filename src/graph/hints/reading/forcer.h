@@ -34,6 +34,14 @@ bool is_unwalked(Value object);
 // Whether it is a thunk that no other rule has reserved.
 bool may_be_forced(Value object, Header header, const Tables& tables);
 
+using Variables = absl::InlinedVector<Value, 8>;
+
+// None if the thunk has been entered since it had that header.
+Variables variables_of(Value thunk, Header header);
+void remove_variables(Variables& variables, const Variables& others);
+// The objects that they reach through constructors and thunks. One that is met twice counts twice.
+int64_t count_held(const Variables& variables, int64_t most_objects, std::vector<Value>& scratch);
+
 // One value that is being forced. The evaluators change only what is atomic or under the mutex.
 struct Chore {
   // Gives the frame of an evaluated object, unless it is to be left alone, and marks it. `closures` is the
@@ -41,6 +49,8 @@ struct Chore {
   static std::optional<Walk::Frame> enter(Value object, uint64_t closures);
   // Cuts the frames into at least so many, if it can. It needs a pause.
   void split(size_t parts);
+
+  Variables shared_variables;  // Of some of its thunks.
 
   std::mutex mutex;
   std::vector<Walk::Frame> frames;     // That no task has taken.
@@ -74,8 +84,6 @@ class Forcer final : public machine::Goals {
   bool take_frame();
   void visit(Value object, uint64_t closures, bool is_new);
   void begin_thunk(Value thunk, Header header);
-  int64_t weigh(Value thunk, Header header, int64_t most_objects);
-  void earn(int64_t units);
   void count_allocation();
   [[nodiscard]] bool has_credit() const;
   [[nodiscard]] bool has_room(size_t bytes) const;
@@ -93,13 +101,16 @@ class Forcer final : public machine::Goals {
   Value goal_;                         // The thunk under way, or an immediate.
   Value old_thunk_;
   uint32_t old_code_ = 0;
-  absl::InlinedVector<Value, 8> last_variables_;  // Of the last thunk that was weighed.
+  Variables last_variables_;  // Of the old thunk.
   std::vector<Value> held_;
 
-  int64_t objects_left_ = policy::kFirstUnits;
-  Duration time_left_ = policy::kFirstUnits * policy::kUnitTime;
+  int64_t objects_left_ = policy::kFirstObjects;
+  Duration time_left_ = policy::kFirstTime;
+  Duration most_time_ = policy::kMostSavedTime;
   int64_t steps_left_ = 0;  // Of this run.
-  uint64_t thunks_ = 0;     // That the chore has not heard of.
+  // The chore has yet to hear of these two.
+  uint64_t thunks_ = 0;
+  int64_t held_objects_ = 0;
   const uint64_t* top_ = nullptr;
   size_t allocated_bytes_ = 0;  // Since the last old thunk, with the garbage.
   size_t uncharged_bytes_ = 0;

@@ -7,7 +7,7 @@
 
 #include "graph/codec/packet.h"
 #include "graph/hints/reading/forcer.h"
-#include "graph/names/marks.h"
+#include "graph/hints/reading/forcing_probe.h"
 #include "policy/forcing.h"
 
 namespace lazuli::graph {
@@ -48,11 +48,11 @@ bool Forcing::holds_sparks(Value spark, Value sibling, uint64_t list) {
   if (!is_over(last.ticket)) return true;
   if (!is_waiting(sibling) || std::exchange(last.number, list + 1) == list + 1 || !may_begin()) return false;
   roots_.clear();
-  met_.clear();
+  std::vector<Value> others;
   add_variables(spark, 0, roots_);
-  add_variables(sibling, 0, met_);
+  add_variables(sibling, 0, others);
   std::erase_if(roots_, [&](Value value) {
-    return !value.is_evaluated() || value.kind() == Kind::Function || std::ranges::count(met_, value) == 0;
+    return !value.is_evaluated() || value.kind() == Kind::Function || std::ranges::count(others, value) == 0;
   });
   // One large strict variable must not hide the others from the probe.
   for (size_t index = 0; index < roots_.size(); ++index)
@@ -85,7 +85,9 @@ bool Forcing::may_begin() {
 Forcing::Ticket Forcing::force(std::span<const Value> roots, Use use, uint64_t kind) {
   uint32_t& strict = strict_[{use, kind}];
   const bool is_probed = strict < policy::kStrictPerProbe || strict % policy::kStrictPerProbe == 0;
-  const Verdict verdict = policy::kForcing.applies(is_probed) ? probe(roots) : Verdict::kStrict;
+  const ForcingProbe probe =
+      policy::kForcing.applies(is_probed) ? ForcingProbe(roots, copying_.trees) : ForcingProbe();
+  const Verdict verdict = judge(probe);
   strict = verdict == Verdict::kWorthIt || verdict == Verdict::kUnderWay ? 0 : strict + 1;
   if (verdict != Verdict::kWorthIt)
     return verdict == Verdict::kUnderWay && use != Use::kResult ? last_ticket_ : 0;
@@ -95,7 +97,8 @@ Forcing::Ticket Forcing::force(std::span<const Value> roots, Use use, uint64_t k
   open.width = use == Use::kResult ? 1 : tables_.heap.evaluators();
   Chore& chore = *open.chore;
   chore.holdable_objects =
-      static_cast<int64_t>(tables_.heap.old_bytes() / kLeastObjectBytes) + policy::kMostUnits;
+      static_cast<int64_t>(tables_.heap.old_bytes() / kLeastObjectBytes) + policy::kMostHeldObjects;
+  chore.shared_variables = probe.shared_variables();
   for (const Value root : roots) {
     if (const std::optional<Walk::Frame> frame = Chore::enter(root, 0)) chore.frames.push_back(*frame);
   }
@@ -106,47 +109,27 @@ Forcing::Ticket Forcing::force(std::span<const Value> roots, Use use, uint64_t k
   return last_ticket_;
 }
 
-Forcing::Verdict Forcing::probe(std::span<const Value> roots) {
-  met_.assign(roots.begin(), roots.end());
-  thunks_.clear();
-  bool is_loose = false;
-  bool is_under_way = false;
-  for (size_t next = 0; next < met_.size(); ++next) {
-    const Value object = met_[next];
-    const Header header = object.header();
-    if (!object.is_evaluated()) {
-      if (header.is_thunk() && std::ranges::count(thunks_, object) == 0) thunks_.push_back(object);
-      if (thunks_.size() == 2 * policy::kManyProbedThunks) break;
-      continue;
-    }
-    is_under_way = is_under_way || (header.has_marks() && has_mark(header, Mark::Forced) && !open_.empty());
-    if (!is_unwalked(object)) continue;
-    if (copying_.trees.has_recipe(object) || is_lazy_table(object)) return Verdict::kLeftLazy;
-    is_loose = is_loose || (header.has_marks() && has_mark(header, Mark::Loose));
-    const size_t count = header.pointer_count();
-    for (size_t i = 0; i < count && met_.size() < policy::kProbedObjects;
-         i += 1 + count / policy::kProbedElements) {
-      if (const Value field = follow_selectors(object.pointer(i)); !is_leaf(field)) met_.push_back(field);
-    }
-  }
-  const bool is_large = met_.size() >= policy::kProbedObjects;
-  const size_t least = policy::kForcing.is_forced() ? 1
-                       : is_large                   ? policy::kLeastProbedThunks
-                                                    : policy::kManyProbedThunks;
-  if (thunks_.size() < least && !is_loose) return is_under_way ? Verdict::kUnderWay : Verdict::kStrict;
-  const size_t promising = std::ranges::count_if(thunks_, [&](Value thunk) { return is_promising(thunk); });
-  return policy::kForcing.applies(4 * promising >= 3 * thunks_.size()) ? Verdict::kWorthIt
-                                                                       : Verdict::kLeftLazy;
+Forcing::Verdict Forcing::judge(const ForcingProbe& probe) {
+  if (probe.has_table) return Verdict::kLeftLazy;
+  const size_t thunks = probe.thunks.size();
+  const bool holds_much = thunks >= policy::kLeastProbedThunks / 2 && probe.holds_much();
+  const bool is_lazy = probe.is_loose || holds_much ||
+                       thunks >= (probe.is_large ? policy::kLeastProbedThunks : policy::kManyProbedThunks);
+  if (!is_lazy && !(policy::kForcing.is_forced() && thunks > 0))
+    return probe.has_met_walk && !open_.empty() ? Verdict::kUnderWay : Verdict::kStrict;
+  const size_t promising =
+      std::ranges::count_if(probe.thunks, [&](Value thunk) { return is_promising(thunk, holds_much); });
+  return policy::kForcing.applies(4 * promising >= 3 * thunks) ? Verdict::kWorthIt : Verdict::kLeftLazy;
 }
 
-bool Forcing::is_promising(Value thunk) {
+bool Forcing::is_promising(Value thunk, bool holds_much) {
+  constexpr uint64_t kChancesPerMiss = 1024;
   const Header header = thunk.header();
   if (!may_be_forced(thunk, header, tables_)) return false;
   const uint32_t code = tables_.code.of(header).number;
-  if (const Costs::Verdict& verdict = copying_.costs.verdict(code); verdict.grows_tree) return false;
+  if (!holds_much && copying_.costs.verdict(code).grows_tree) return false;
   const auto found = records_.find(code);
-  return found == records_.end() || ++found->second.chances > 2 * policy::kManyProbedThunks
-                                                                  << 2 * found->second.failures;
+  return found == records_.end() || ++found->second.chances > kChancesPerMiss << 2 * found->second.failures;
 }
 
 void Forcing::step(Time now) {
@@ -198,6 +181,7 @@ void Forcing::shed() {
 void Forcing::trace(heap::Collector& collector) {
   for (const Open& open : open_) {
     for (Walk::Frame& frame : open.chore->frames) collector.trace(frame.object);
+    for (Value& variable : open.chore->shared_variables) collector.trace(variable);
     for (const std::shared_ptr<Forcer>& forcer : open.forcers) forcer->trace(collector);
   }
 }

@@ -37,6 +37,7 @@ namespace lazuli::graph {
 
 struct Chore;
 class Forcer;
+struct ForcingProbe;
 
 class Forcing final : public Component, private heap::Roots {
  public:
@@ -88,8 +89,8 @@ class Forcing final : public Component, private heap::Roots {
 
   [[nodiscard]] bool may_begin();
   Ticket force(std::span<const Value> roots, Use use, uint64_t kind);
-  Verdict probe(std::span<const Value> roots);
-  bool is_promising(Value thunk);
+  Verdict judge(const ForcingProbe& probe);
+  bool is_promising(Value thunk, bool holds_much);
   // Returns whether it has ended.
   bool advance(Open& open, Duration gap);
   void give_up(Open& open);
@@ -108,8 +109,6 @@ class Forcing final : public Component, private heap::Roots {
   absl::flat_hash_map<uint32_t, Record> records_;                   // Likewise.
   absl::flat_hash_map<std::pair<Use, uint64_t>, uint32_t> strict_;  // How often in a row, by kind.
   std::vector<Value> roots_;
-  std::vector<Value> met_;
-  std::vector<Value> thunks_;
 };
 
 }  // namespace lazuli::graph
