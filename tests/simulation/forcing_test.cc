@@ -29,7 +29,7 @@ struct Ending {
 
 Ending run(const std::string& shape, size_t evaluators = 1) {
   const Program program = program_of(shape);
-  Trial trial(program, 4, 20us, {}, 1, evaluators);
+  Trial trial(program, 4, 60us, {}, 1, evaluators);
   const Duration took = trial.finish();
   EXPECT_EQ(trial.answer(), program.evaluate()) << shape;
   EXPECT_GT(trial.stats().sparks_stolen(), 0) << shape;
@@ -105,9 +105,9 @@ TEST(Forcing, AnExpensiveThunkIsEvaluatedOnce) {
 TEST(Forcing, SparksAreLentThoughTheirInputWaitsForThem) { EXPECT_GT(run("knot")["forcings_given_up"], 0); }
 
 TEST(Forcing, AJobGoesOnWhenItsRootDrainsInTheMiddle) {
-  for (const char* shape : {"lazy", "often-spin", "often-trace", "often-huge", "often-search"}) {
+  for (const char* shape : {"rare-spin", "often-spin", "often-trace", "often-huge", "often-search"}) {
     const Program program = program_of(shape);
-    Trial trial(program, 4, 200us);
+    Trial trial(program, 4, 4ms);
     const auto is_forcing = [&] {
       const std::optional<size_t> root = trial.root();
       if (!root) return false;
@@ -119,7 +119,8 @@ TEST(Forcing, AJobGoesOnWhenItsRootDrainsInTheMiddle) {
       }
       return false;
     };
-    ASSERT_FALSE(trial.run_until_answered(kNever, is_forcing)) << shape;
+    trial.run_until_answered(kNever, is_forcing);
+    ASSERT_TRUE(is_forcing()) << shape;
     const size_t root = trial.root().value();
     trial.node(root)->node().drain(trial.network().now());
     trial.network().transport(trial.address(root)).wake();

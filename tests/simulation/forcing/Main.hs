@@ -51,7 +51,7 @@ main = do
         "huge" -> let xs = U.listArray (0, 2 ^ (30 :: Int)) [k ..] :: U.UArray Int Int in xs `seq` U.elems xs
         "trace" -> trace "unread" [k]
         "search" -> let x = best (spin k) in x `seq` [x]
-        "sparks" -> let x = mix k k in x `par` [x]
+        "sparks" -> let x = digest [k .. k + 50] in x `par` [x]
         _ -> error "no such shape"
   case shape of
     "appends" -> run (M.fromListWith (++) pairs)
@@ -69,6 +69,6 @@ main = do
                   total = search index
                in print (index `pseq` total `pseq` digest (concat (M.elems index)))
     -- Each round's sparks make lazy maps, which all of the next round read.
-    "rounds" -> let next index = M.unions (parMap rseq (\part -> M.fromList [(k, plain (score index k)) | k <- [part, part + 8 .. n]]) [1 .. 8])
+    "rounds" -> let next index = index `pseq` M.unions (parMap rseq (\part -> M.fromList [s `seq` (k, plain s) | k <- [part, part + 8 .. n], let s = score index k]) [1 .. 8])
                  in run (iterate next (table plain) !! 3)
     _ -> run (table (\k -> if isOdd k then unneeded k else plain k))

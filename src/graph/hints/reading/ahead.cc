@@ -87,6 +87,12 @@ bool Ahead::may_allocate(size_t bytes) {
   return !attempt_.is_too_large;
 }
 
+// A reader waits for the first root.
+bool Ahead::may_show() {
+  attempt_.is_too_large = !is_at_root_ || extras_taken_ > 0;
+  return !attempt_.is_too_large;
+}
+
 void Ahead::charge(size_t bytes) {
   charged_bytes_ += bytes;
   guesses_.charge(bytes);

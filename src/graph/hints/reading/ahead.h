@@ -5,8 +5,8 @@
 // evaluated for the sampler's sake. In a spark's result, only codes that readers have wanted are evaluated.
 //
 // Nobody may ever demand these thunks, so each has a budget of time, and all have one of memory: see Note
-// [Guesses]. One that fails leaves its failure for whoever demands it. One that blocks or overruns is parked
-// with the host, and counts against its code.
+// [Guesses]. One that fails leaves its failure for whoever demands it. One that blocks, overruns or would
+// write to the log is parked with the host, and counts against its code.
 #pragma once
 
 #include <cstddef>
@@ -56,6 +56,7 @@ class Ahead : private heap::Roots, private machine::Goals {
 
   std::optional<Value> next_goal() override;
   bool may_allocate(size_t bytes) override;
+  bool may_show() override;
   void charge(size_t bytes);
   void charge_nursery();
   [[nodiscard]] size_t earned_bytes() const;

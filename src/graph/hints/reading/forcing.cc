@@ -153,6 +153,7 @@ bool Forcing::advance(Open& open, Duration gap) {
     open.forcers.push_back(std::make_shared<Forcer>(tables_, bytes_, open.chore));
     tables_.host.prepare({}, open.forcers.back());
   }
+  if (!open.forcers.empty() && open.forcers.back().use_count() == 1) give_up(open);  // The host runs none.
   if (!open.forcers.empty()) return false;
   tables_.counters.thunks_forced += chore.thunks;
   spdlog::trace("forcing {} ends at {:.6f} on {}: {} thunks, {} misses{}", open.ticket,
