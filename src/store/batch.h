@@ -1,16 +1,29 @@
 // Note [Batches]
-// To start a job and save it costs the replicas several round trips and synced writes. So the order for a
-// short row, the carrier, names further rows, its followers. The node runs these one after another, and saves
-// all their outcomes in one write. To the replicas, that is one job which runs until the batch has been
-// saved.
+// To start a job and save it costs the replicas several round trips and synced writes. So a node runs a
+// sweep's short rows in a *batch*, which has a *lane* for each row that it runs at once. The replica that has
+// ordered it is its *dealer*. It deals rows from memory whenever the node asks, and the node keeps a reserve
+// that lasts it about one *period*. It saves its outcomes in one write a period. The period grows with the
+// cluster, so a replica gets about as many requests a second from 1,000 nodes as from 250.
 //
-// A follower has no lease and makes no reports, so nothing is owed for it. If its batch ends without its
-// outcome, for whatever reason, it is simply free again. A batch ends early once it has lasted too long, or
-// its row has been stopped or given back. A follower that is still running then begins to report, and so
-// becomes an ordinary job: see Dispatcher::on_report. Its attempt is lower than any that a replica orders
-// for a row, so a root that was ordered always replaces it.
+//              dealt             a lane is free            it ends             the period ends
+//     free ------------> reserve --------------> running -----------> unsaved -----------------> saved
+//       ^                   |                       | it outlasts the patience, or the batch is closed
+//       +-------------------+                       +-------------------------------------------> a job
+//        it has waited too long, or the batch is closed
+//
+// Deals shrink as the free rows run out, and a row that waits behind a slow one goes back to be dealt again.
+// So all nodes finish together. A lane that gets no row is given up, and a batch without lanes is over.
+//
+// A batch has no record, and its rows have no leases, so nothing is owed for them. It reports its rows to
+// every replica, which then starts none of them. If it falls silent they are simply free again. A wrong guess
+// there only runs a row twice.
+//
+// A row becomes an ordinary job by beginning to report: see Dispatcher::on_report. So to close a batch
+// destroys nothing, and that is how its rows come to be held or cancelled. Such a row's attempt is lower than
+// any that a replica orders for a row, so a root that was ordered always replaces it.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <utility>
@@ -21,13 +34,21 @@
 
 namespace lazuli::store {
 
-inline constexpr Duration kUsualBatch = 1s;
-inline constexpr Duration kLongestBatch = 2 * kUsualBatch;
-inline constexpr size_t kMostFollowers = 255;
-inline constexpr uint64_t kLastAttemptOfFollower = kReplicas;
+inline constexpr size_t kMostRowsInDeal = 1024;
+inline constexpr uint64_t kLastAttemptInBatch = kReplicas;
 
-// It names the same replica as the carrier's.
-inline uint64_t attempt_of_follower(uint64_t carriers) { return (carriers - 1) % kReplicas + 1; }
+// Like any attempt, it names the replica.
+inline uint64_t attempt_in_batch(size_t dealer) { return dealer == 0 ? kReplicas : dealer; }
+
+inline Duration batch_period(size_t nodes) {
+  return std::max<Duration>(1s, 4ms * static_cast<int64_t>(nodes));
+}
+
+// Rows that outlast it become jobs, at about a hundred a second at most. The loss of a node loses no more of
+// a row's work than this.
+inline Duration batch_patience(size_t threads) {
+  return std::clamp<Duration>(10ms * static_cast<int64_t>(threads), 2s, 30s);
+}
 
 // A million rows would otherwise keep a gigabyte of counters. The queue and `usage` read those that stay.
 inline void slim(Stats& stats) {

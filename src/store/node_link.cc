@@ -30,6 +30,12 @@ std::string shortened(std::string log) {
   return log;
 }
 
+// Rows may run on every thread of a cluster, and then give a replica about 500 reports a second in all.
+Duration pause_of_row(Duration age, size_t threads) {
+  const Duration pause = std::min<Duration>({age / 2, 2ms * static_cast<int64_t>(threads), 10s});
+  return pause > kLongestSilence ? pause : Duration{};
+}
+
 // Each report repeats the lease, and has the log anyway.
 std::string without_log(Lease lease) {
   lease.clear_log();
@@ -51,11 +57,17 @@ void NodeLink::Impl::on_request(const Incoming& incoming) {
     reply.set_running(!leaving_);
     rpc_.reply(incoming, reply);
     if (!leaving_) run(incoming.from, request.run_root());
+  } else if (request.has_run_batch()) {
+    reply.set_running(!leaving_);
+    rpc_.reply(incoming, reply);
+    if (!leaving_) executor_.spawn(run_batch(incoming.from, request.run_batch()));
   } else if (request.has_probe_root()) {
     reply.set_running(roots_.contains(Hash::from_bytes(request.probe_root().job())));
     rpc_.reply(incoming, reply);
   } else if (request.update_root().wants_snapshot()) {
-    listener_.on_snapshot_wanted(Hash::from_bytes(request.update_root().job()));
+    const Hash job = Hash::from_bytes(request.update_root().job());
+    if (const RootPointer root = running(job)) root->is_parting = true;
+    listener_.on_snapshot_wanted(job);
   } else if (request.update_root().freed_nodes_size() > 0) {
     for (const std::string& node : request.update_root().freed_nodes())
       listener_.on_node_freed(Hash::from_bytes(request.update_root().job()), net::Peer::from_bytes(node),
@@ -69,10 +81,12 @@ void NodeLink::Impl::on_request(const Incoming& incoming) {
     answer_trace(incoming);
   } else if (request.has_stop_root()) {
     const Hash job = Hash::from_bytes(request.stop_root().job());
+    for (const BatchPointer& batch : batches_) {
+      if (batch->order.rows().job() == job.view()) close(*batch);
+    }
     const RootPointer root = find(job);
     if (!root || root->order.attempt() > request.stop_root().attempt()) return;
     if (request.root_epoch() != 0 && request.root_epoch() != root->order.epoch()) return;
-    if (root->batch) close(*root->batch);
     if (running(job)) stop(job, request.stop_root());
   }
 }
@@ -113,7 +127,7 @@ NodeState NodeLink::Impl::measure() {
   const Duration span = executor_.now() - std::exchange(measured_at_, executor_.now());
   NodeState state;
   state.set_name(name_);
-  state.set_threads(use.threads);
+  state.set_threads(threads_ = use.threads);
   state.set_is_preemptible(use.is_preemptible);
   state.set_has_snapshots_folder(use.has_snapshots_folder);
   state.set_disk_bytes(use.disk_bytes);
@@ -142,13 +156,11 @@ void NodeLink::Impl::run(const net::Peer& replica, const RootOrder& order) {
     if (order.attempt() > current.attempt()) {
       current.set_attempt(order.attempt());
       current.set_lease(without_log(decode<Lease>(order.lease())));
-      // It is no follower any more.
-      if (found->second->batch) close(*found->second->batch);
+      close_batch_of(*found->second);
     }
     return;
   }
-  const RootPointer root = add_root(order);
-  if (order.has_followers()) return executor_.spawn(run_batch(root, order));
+  add_root(order);
   listener_.run_root(order, executor_.now());
 }
 
@@ -158,7 +170,6 @@ NodeLink::Impl::RootPointer NodeLink::Impl::add_root(const RootOrder& order) {
   const Time now = executor_.now();
   RootPointer root = roots_[job] = std::make_shared<Root>(order, now, now, JobMeter(order, now));
   root->order.clear_executable();
-  root->order.clear_followers();
   root->order.set_lease(without_log(earlier));
   root->earlier = earlier;
   root->stats = earlier.finds();
@@ -172,7 +183,7 @@ NodeLink::Impl::RootPointer NodeLink::Impl::add_root(const RootOrder& order) {
 
 void NodeLink::Impl::stop(const Hash& job, const Attempt& order) {
   const RootPointer root = roots_.extract(job).mapped();
-  if (root->batch) close(*root->batch);
+  close_batch_of(*root);
   if (order.keeps_remains()) {
     root->saving = true;
     ended_[job] = root;
@@ -187,7 +198,7 @@ void NodeLink::Impl::abandon(const Hash& job, News news) {
   const RootPointer root = running(job);
   if (!root) return;
   roots_.erase(job);
-  if (root->batch) close(*std::exchange(root->batch, nullptr));
+  close_batch_of(*root);
   give_trace(*root, {});
   report(job, *root, news);
 }
@@ -249,21 +260,27 @@ Task<> NodeLink::Impl::keep_reporting(Hash job, std::weak_ptr<Root> weak_root) {
       co_return listener_.stop_root(job, /*has_ended=*/false, executor_.now());
     }
     if (pause != Duration{}) meter(job, *root);
-    if (executor_.now() - root->reported >= kLongestSilence) report(job, *root, News::kRunning);
+    if (executor_.now() - root->reported >= kLongestSilence) report_if_due(job, *root);
     pause = root->meter.time_left(kReportInterval);
   }
 }
 
+void NodeLink::Impl::report_if_due(const Hash& job, Root& root) {
+  if (root.batch.expired() && (root.is_parting || executor_.now() >= root.reported + root.pause))
+    report(job, root, News::kRunning);
+}
+
 void NodeLink::Impl::report(const Hash& job, Root& root, News news) {
   root.reported = executor_.now();
-  if (root.batch && root.is_follower) return;
+  if (is_row(job))
+    root.pause = pause_of_row(root.reported - root.started, membership_.members().size() * threads_);
   Request request = root.new_request();
   Attempt& attempt = *request.mutable_report();
   attempt.set_job(bytes_of(job));
   attempt.set_attempt(root.order.attempt());
   attempt.set_lease(root.order.lease());
   attempt.set_obstacle(root.obstacle);
-  attempt.set_keeps_followers(root.batch != nullptr);
+  attempt.set_pause_ms(root.pause / 1ms);
   attempt.set_is_abandoned(news != News::kRunning);
   attempt.set_is_crowded(news == News::kCrowded);
   *attempt.mutable_spent() = root.meter.spent();
@@ -281,16 +298,13 @@ void NodeLink::Impl::conclude(const Hash& job, Outcome::Kind kind, std::string_v
   take_stats(*root, stats);
   // The program has come to its end, so no search was stopped.
   if (kind != Outcome::CLUSTER_FAILURE) root->stats.clear_search();
-  const bool joins_batch = root->batch && !root->batch->ending.ready();
+  const bool joins_batch = !root->batch.expired();
   give_trace(*root, joins_batch ? std::string() : std::move(trace));
   Outcome outcome;
   outcome.set_kind(kind);
   outcome.set_error(std::string(error.substr(0, kMaxErrorBytes)));
   outcome.set_root(name_);
-  if (joins_batch) {
-    root->ended = executor_.now();
-    return root->batch->ending.set(std::move(outcome));
-  }
+  if (joins_batch) return end_in_batch(root, std::move(outcome));
   ++deliveries_;
   executor_.spawn(deliver(job, root, std::move(outcome)));
 }
@@ -473,18 +487,21 @@ bool NodeLink::may_be_listed(const net::Peer& node) const {
 
 void NodeLink::leave() {
   impl_->leaving_ = true;
+  for (const Impl::BatchPointer& batch : impl_->batches_) batch->resting.set(true);
   impl_->membership_.leave();
 }
 
 void NodeLink::report(const Hash& job, const Stats& stats, const Progress& progress) {
   if (const Impl::RootPointer root = impl_->running(job)) {
     Impl::take_stats(*root, stats);
+    // The store must know whether a last snapshot is worth waiting for.
+    if (progress.parting_seconds() > 0 && root->progress.parting_seconds() <= 0) root->pause = {};
     root->progress = progress;
     // The listener is called only from step().
     impl_->executor_.after({}, [this, job, root] {
       if (impl_->running(job) != root) return;
       impl_->meter(job, *root);
-      impl_->report(job, *root, Impl::News::kRunning);
+      impl_->report_if_due(job, *root);
     });
   }
 }
@@ -564,11 +581,13 @@ void NodeLink::if_snapshots_are_unused(const Hash& job, std::function<void()> ac
   impl_->executor_.spawn(impl_->if_snapshots_are_unused(job, std::move(act)));
 }
 
-bool NodeLink::saving() const { return impl_->deliveries_ > 0 || !impl_->ended_.empty(); }
+bool NodeLink::saving() const {
+  return impl_->deliveries_ > 0 || !impl_->ended_.empty() || !impl_->batches_.empty();
+}
 
 bool NodeLink::is_in_batch(const Hash& job) const {
   const Impl::RootPointer root = impl_->running(job);
-  return root && root->batch;
+  return root && !root->batch.expired();
 }
 
 bool NodeLink::is_awaited(const Hash& job) const { return impl_->is_awaited(job); }

@@ -11,7 +11,7 @@
 //                                 +---------------------> (no job)
 //
 // A job that ends unsaved leaves its remains in the store: its output so far, and its timeline.
-// A short row of a sweep may be followed by others, for which run_root comes unasked: see Note [Batches].
+// A sweep's short rows come in batches, and run_root is called for each in its turn: see Note [Batches].
 // Calls about a job that is not running here are ignored.
 #pragma once
 

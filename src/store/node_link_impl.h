@@ -2,12 +2,16 @@
 #pragma once
 
 #include <map>
+#include <memory>
+#include <set>
+#include <vector>
 
 #include "store/encoding.h"
 #include "store/job_meter.h"
 #include "store/membership.h"
 #include "store/node_link.h"
 #include "store/result_writer.h"
+#include "store/row_reserve.h"
 #include "store/shared_input.h"
 #include "store/witness.h"
 
@@ -32,12 +36,7 @@ class NodeLink::Impl {
 
   // Whether a root's counters show yet if it goes back to a snapshot.
   enum class Source : uint8_t { kListing, kListed, kChosen };
-  // See Note [Batches].
-  struct Batch {
-    // Gives the outcome of the row that runs, or nothing if the batch must end without it.
-    Future<std::optional<Outcome>> ending;
-    bool is_closed = false;  // No further row will join it.
-  };
+  struct Batch;
   struct Root {
     RootOrder order;
     Time started;
@@ -52,9 +51,10 @@ class NodeLink::Impl {
     std::string obstacle;
     Lease earlier;  // What the runs before it have left.
     Source source = Source::kChosen;
-    std::shared_ptr<Batch> batch;  // Until it has left that, or has been saved with it.
-    bool is_follower = false;
-    std::optional<Time> ended;  // If that was in a batch.
+    std::weak_ptr<Batch> batch;  // Until it has left that, or has been saved with it.
+    std::optional<Time> ended;   // If that was in a batch.
+    Duration pause{};            // As in its last report.
+    bool is_parting = false;     // The store waits for its reports.
 
     [[nodiscard]] Request new_request() const {
       Request request;
@@ -64,6 +64,35 @@ class NodeLink::Impl {
   };
   enum class News : uint8_t { kRunning, kAbandoned, kCrowded };
   using RootPointer = std::shared_ptr<Root>;
+  // See Note [Batches].
+  struct Batch {
+    BatchOrder order;
+    net::Peer dealer;
+    RowReserve reserve;
+    Future<bool> resting;
+    size_t lanes = 0;
+    std::vector<RootPointer> running;  // The oldest is first.
+    size_t finishing = 0;              // Rows that keep their lanes while their chunks are stored.
+    std::set<uint32_t> begun;          // Those of both kinds, and the unsaved.
+    SaveRows unsaved;                  // But for those that are being saved.
+    std::vector<RootPointer> unsaved_roots;
+    size_t unsaved_bytes = 0;
+    Stats last_row;
+    Time saves_at = kNever;
+    Time reports_at;
+    bool may_ask = false;  // A row has ended since the dealer last answered.
+    bool is_asking = false;
+    bool is_saving = false;
+    bool is_closed = false;
+
+    [[nodiscard]] size_t busy_lanes() const { return running.size() + finishing; }
+    [[nodiscard]] size_t idle_lanes() const { return lanes - std::min(lanes, busy_lanes()); }
+    [[nodiscard]] Duration period() const { return std::chrono::milliseconds(order.period_ms()); }
+    // Whether its outcomes fill one part in so many of a save.
+    [[nodiscard]] bool fills(size_t parts) const;
+    [[nodiscard]] Request new_report() const;
+  };
+  using BatchPointer = std::shared_ptr<Batch>;
 
   void on_request(const Incoming& incoming);
   void run(const net::Peer& replica, const RootOrder& order);
@@ -80,6 +109,7 @@ class NodeLink::Impl {
   [[nodiscard]] RootPointer running(const Hash& job) const;
   [[nodiscard]] Stats totals(const Root& root) const;
   void report(const Hash& job, Root& root, News news);
+  void report_if_due(const Hash& job, Root& root);
   Task<> keep_reporting(Hash job, std::weak_ptr<Root> weak_root);
   void conclude(const Hash& job, Outcome::Kind kind, std::string_view error, const Stats& stats,
                 std::string trace);
@@ -93,10 +123,18 @@ class NodeLink::Impl {
   Task<> fetch(Hash job, Request request, std::function<void(std::optional<std::vector<std::string>>)> done);
 
   // In node_link_batch.cc.
-  Task<> run_batch(RootPointer carrier, RootOrder order);
-  static void close(Batch& batch);
-  Task<> add_to_batch(Root& root, Outcome outcome, SaveRows& saves);
-  Task<> save_batch(Request request, std::vector<RootPointer> rows);
+  Task<> run_batch(net::Peer dealer, BatchOrder order);
+  Time serve(const BatchPointer& batch);
+  void start_row(const BatchPointer& batch);
+  void part_with(Batch& batch, RootPointer root);
+  void close(Batch& batch);
+  void close_batch_of(const Root& root);
+  void report(Batch& batch, bool tells_dealer);
+  Task<> ask_for_rows(BatchPointer batch, size_t wanted);
+  void end_in_batch(const RootPointer& root, Outcome outcome);
+  Task<> finish_row(BatchPointer batch, RootPointer root, Outcome outcome);
+  Task<> save_rows(BatchPointer batch);
+  void forget_row(Batch& batch, const RootPointer& root);
 
   Task<> commit_snapshot(Hash job, RootPointer root, SnapshotSlot slot,
                          std::function<void(std::string)> done);
@@ -113,10 +151,12 @@ class NodeLink::Impl {
   std::map<Hash, RootPointer> roots_;
   std::map<Hash, RootPointer> ended_;   // Until their remains are stored.
   std::multimap<Hash, Time> fetching_;  // By job, since when.
+  std::vector<BatchPointer> batches_;
   SharedInput shared_input_{executor_};
   Witness witness_;
   Time measured_at_;
   Duration busy_at_measure_{};
+  size_t threads_ = 1;
   size_t deliveries_ = 0;
   bool leaving_ = false;
 };

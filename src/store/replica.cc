@@ -309,6 +309,10 @@ Task<Reply> Replica::answer_member(const net::Peer& from, Request& request) {
       // Another history may have ended the job, and the dispatcher would stop its root.
       if (!ledger_.is_bare() && !epochs_.is_outdated()) dispatcher_.on_report(from, request.report());
       break;
+    case Request::kBatchReport:
+      if (!ledger_.is_bare() && !epochs_.is_outdated())
+        reply = dispatcher_.on_batch_report(from, request.batch_report());
+      break;
     case Request::kProbeRoot:
       co_return co_await dispatcher_.witness(request.probe_root());
     case Request::kMembers:

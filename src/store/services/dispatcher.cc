@@ -118,7 +118,7 @@ Dispatcher::JobPointer Dispatcher::track(const Hash& id, std::shared_ptr<const J
   }
   if (jobs_.empty()) resting_.set(true);
   JobPointer job = jobs_[id] = std::make_shared<Job>(Job{id, std::move(record)});
-  if (is_row(id)) job->last_order = kLastAttemptOfFollower;
+  if (is_row(id)) job->last_order = kLastAttemptInBatch;
   if (!is_row(id)) feeder_.add(id, job->record);
   queue_.add(id, *job->record);
   if (lease && !is_loaded_ && !ledger_.note().has_usual()) before_start_.note(lease->usual(), now());
@@ -173,7 +173,6 @@ void Dispatcher::adopt(Job& job, const Lease& lease) {
     job.root = Root{lease, node, net::Watch(rpc_.transport(), node), now(), now()};
     job.needy_since.reset();
     if (Sweep* sweep = sweep_of(job.id)) sweep->next_rows.erase(row_number(job.id));
-    set_followers(job, {lease.followers().begin(), lease.followers().end()});
   }
   job.crashes.insert(lease.crashes().begin(), lease.crashes().end());
   if (is_new || lease.is_over()) tell_queue(job);
@@ -237,6 +236,7 @@ void Dispatcher::on_outcome(const Hash& id, const Record& outcome) {
   if (outcome_kind(outcome) == Outcome::SAVED) return end(id, decode<Outcome>(outcome.value()).stats());
   if (Sweep* sweep = sweep_of(id); sweep != nullptr && outcome_kind(outcome) > Outcome::CANCELLED)
     sweep->pool.learn(decode<Outcome>(outcome.value()).stats().run_seconds());
+  if (outcome_kind(outcome) == Outcome::CANCELLED) close_batch_with(id);
   if (outcome_kind(outcome) != Outcome::NONE) return end(id);
   const auto record = ledger_.get_as<JobRecord>(key_of(Kind::kJob, submission_of(id)));
   if (record && record->has_rows()) track_sweep(submission_of(id), *record);
@@ -262,7 +262,6 @@ void Dispatcher::end(const Hash& id, const std::optional<Stats>& saved) {
   if (entry.empty()) return;
   Job& job = *entry.mapped();
   job.ended = true;
-  set_followers(job, {});
   queue_.remove(id, saved);
   if (queue_.has_waiting() || is_row(id)) resting_.set(true);
   // The root of a saved job has ended by itself, and any other is stopped when it reports.
@@ -303,6 +302,8 @@ void Dispatcher::on_report(const net::Peer& node, const Attempt& report) {
   kill_warnings_.on_sign_of_life(node, now());
   std::optional<Root>& root = job->root;
   if (report.has_crash()) {
+    // It must not go back into a batch, where its crashes would not be counted.
+    if (Sweep* sweep = sweep_of(id)) sweep->next_rows.erase(row_number(id));
     const auto listed = roster_.nodes().find(node);
     const std::string name = listed == roster_.nodes().end() ? node.address.str() : listed->second.name();
     if (report.crash().has_kills()) return kill_warnings_.on_warning(node, name, report.crash(), now());
@@ -322,7 +323,6 @@ void Dispatcher::on_report(const net::Peer& node, const Attempt& report) {
   root->is_displaced = false;
   root->report = report;
   queue_.on_report(id, report.stats(), report.progress());
-  if (!report.keeps_followers()) set_followers(*job, {});
   if (report.is_crowded()) requeue(*job, report.progress());
 }
 
@@ -342,6 +342,8 @@ void Dispatcher::on_peer_lost(const net::Peer& peer) {
     shun(peer);
     if (!std::exchange(job->root->lost, true)) matters = true;
   }
+  const auto is_there = [&](const Hash& /*id*/, const Batch& batch) { return batch.node == peer; };
+  drop_batches(is_there, {});
   if (matters) resting_.set(true);
 }
 

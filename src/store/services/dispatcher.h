@@ -19,8 +19,10 @@
 // nodes disturbs nothing. restart_rules.h says when a job is given up.
 //
 // Of a sweep, it tracks as jobs only the rows that have had a root, and the next few: see dispatcher_rows.cc.
+// Short rows run in batches, which are no jobs: see dispatcher_batches.cc.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -32,6 +34,7 @@
 #include "store/services/job_queue.h"
 #include "store/services/job_records.h"
 #include "store/services/kill_warnings.h"
+#include "store/services/page_cache.h"
 #include "store/services/restart_rules.h"
 #include "store/services/roster.h"
 #include "store/services/row_pool.h"
@@ -54,6 +57,8 @@ class Dispatcher {
   // It has been held or released, or has got its feeds.
   void on_hold(const Hash& id);
   void on_report(const net::Peer& node, const Attempt& report);
+  // The reply has more rows, if the batch wants some and may have them.
+  Reply on_batch_report(const net::Peer& node, const BatchReport& report);
   // Tells a peer whether a root that it suspects seems to be running, from here.
   Task<Reply> witness(Attempt probe);
   void on_peer_lost(const net::Peer& peer);
@@ -119,9 +124,8 @@ class Dispatcher {
     uint64_t last_order = 0;  // Its attempt, which a slow node may yet begin.
     std::set<uint64_t> crashes;
     std::string last_crash;
-    std::set<net::Peer> late_nodes;   // Passed over since it last got a root.
-    std::vector<uint32_t> followers;  // Rows that are kept for its root.
-    bool is_held = false;             // By this replica's records.
+    std::set<net::Peer> late_nodes;  // Passed over since it last got a root.
+    bool is_held = false;            // By this replica's records.
     bool is_reading_hold = false;
     bool tending = false;
     bool ended = false;
@@ -130,7 +134,17 @@ class Dispatcher {
   struct Sweep {
     std::shared_ptr<const JobRecord> record;
     RowPool pool;
-    std::set<uint32_t> next_rows;  // Those that are tracked, and have never had a root.
+    std::set<uint32_t> next_rows;     // Those that are tracked, and have never had a root.
+    Time defers_until = Time::min();  // A replica whose turn comes first has been dealing its rows.
+  };
+  // See Note [Batches].
+  struct Batch {
+    Hash sweep;
+    net::Peer node;
+    net::Watch watch;
+    Time silent_at;
+    std::vector<uint32_t> rows;
+    uint32_t running = 0;
   };
 
   Task<> load();
@@ -166,12 +180,27 @@ class Dispatcher {
   // Likewise a row that is not tracked yet. Null if the job is unknown or has ended.
   JobPointer find_or_track(const Hash& id);
   void queue_next_rows();
-  void set_followers(Job& job, std::vector<uint32_t> rows);
   void end_row(const Hash& id, const std::optional<Stats>& saved);
   void end_sweep(const Hash& id);
   [[nodiscard]] std::vector<JobPointer> rows_of(const Hash& sweep) const;
   void describe_sweep(const Hash& id, JobStatus& status) const;
-  Task<> add_rows(Job& job, Lease& lease, RootOrder& order);
+  Task<> add_words(Job& job, RootOrder& order);
+
+  // In dispatcher_batches.cc.
+  [[nodiscard]] bool starts_batch(const Job& job);
+  Task<> order_batch(Job& job, net::Peer node, Lease lease, CodeService::Code code);
+  Batch& add_batch(const Hash& id, const Hash& sweep, const net::Peer& node, size_t lanes);
+  // Whether the row was to be had. It is then in a batch.
+  bool claim(const Hash& id, Sweep& sweep, uint32_t row);
+  bool deal_row(Batch& batch, uint32_t number, Followers& dealt);
+  void deal(Batch& batch, size_t count, RootOrder& order);
+  [[nodiscard]] bool may_deal(const Hash& batch, const Hash& id, const Sweep& sweep) const;
+  void take_rows(Batch& batch, const BatchReport& report, bool is_new);
+  void drop_batches(const std::function<bool(const Hash&, const Batch&)>& is_lost, Duration grace);
+  void close_batch_with(const Hash& row);
+  void doubt_batches(const Hash& sweep);
+  void doubt_batch(const Hash& sweep, const net::Peer& node);
+  Task<> close_batches_if_stopped(Hash sweep);
 
   // In dispatcher_room.cc.
   uint64_t next_first_start();
@@ -207,8 +236,6 @@ class Dispatcher {
   Task<bool> may_compile_elsewhere(Hash id);
   Task<> assign(Job& job);
   Task<> order_root(Job& job, JobQueue::Choice choice, Lease lease, CodeService::Code code);
-  // Nobody has begun the root of that lease.
-  void withdraw(Job& job, const Lease& lease);
   bool has_snapshot(const Hash& id);
   [[nodiscard]] Lease next_lease(const Job& job) const;
   [[nodiscard]] RootOrder order_for(const Job& job, const Lease& lease, const Bundle& bundle) const;
@@ -228,7 +255,10 @@ class Dispatcher {
 
   std::map<Hash, JobPointer> jobs_;
   std::map<Hash, Sweep> sweeps_;
-  JobQueue queue_;           // Of the same jobs.
+  std::map<Hash, Batch> batches_;
+  std::map<Hash, std::set<net::Peer>> doubted_batches_;  // By sweep, while that is being looked up.
+  PageCache pages_{ledger_};
+  JobQueue queue_;           // Of the same jobs and batches.
   std::vector<Hash> needy_;  // At the last patrol.
   std::set<Hash> strays_;    // Untracked jobs that have roots, while they are being looked up.
   std::multimap<Hash, Future<bool>> awaiting_end_;

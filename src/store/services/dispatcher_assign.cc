@@ -8,12 +8,16 @@ namespace {
 
 constexpr Duration kPatrolInterval = 50ms;
 constexpr Duration kIdlePatrolInterval = 10s;
+// A round of the patrol looks at all that runs. However often it is woken, it takes a small part of the time.
+constexpr size_t kFreeVisits = 100;
+constexpr Duration kRestPerVisit = 20us;
 constexpr Duration kCompileTimeout = 30min;
 constexpr Duration kRestWithoutNode = 250ms;
 constexpr Duration kLongestWaitForNodes = 30s;
 // What a job has spent is stored once it has grown by this much, so a restart of everything forgets little.
 constexpr double kLeastUnsavedSeconds = 5;
 constexpr double kLeastUnsavedPart = 0.02;
+constexpr double kLeastUnsavedReports = 20;
 
 std::string restart_cause(const Lease& lease, const Attempt& report) {
   if (lease.has_made_way()) return "it had made way for its user's other jobs";
@@ -92,12 +96,13 @@ Task<> Dispatcher::patrol() {
     resting_ = Future<bool>(rpc_.executor());
     note_if_alone();
     std::erase_if(shunned_until_, [this](const auto& entry) { return entry.second <= now(); });
+    drop_batches([this](const Hash& /*id*/, const Batch& batch) { return batch.silent_at <= now(); },
+                 RowPool::kGrace);
     plan();
     follow_roster();
     std::map<std::string_view, double> breadths;
-    for (const Hash& id : jobs_to_visit()) {
-      // Another's order may have taken it as a follower.
-      if (!jobs_.contains(id)) continue;
+    const std::set<Hash> ids = jobs_to_visit();
+    for (const Hash& id : ids) {
       const JobPointer job = jobs_.at(id);
       set_aside(*job);
       if (!queue_.is_waiting(id) && job->root && !job->tending) {
@@ -124,6 +129,8 @@ Task<> Dispatcher::patrol() {
       }
     }
     resting_.set_after(jobs_.empty() && sweeps_.empty() ? kIdlePatrolInterval : kPatrolInterval, true);
+    const size_t visits = ids.size() + batches_.size();
+    if (visits > kFreeVisits) co_await rpc_.executor().sleep(kRestPerVisit * static_cast<int64_t>(visits));
     co_await resting_;
   }
 }
@@ -136,7 +143,8 @@ void Dispatcher::save_spending(Job& job) {
   Root& root = job.root.value();
   const double saved = root.lease.earlier_seconds();
   const bool is_last = root.lost || root.report.is_abandoned();
-  const double least = is_last ? 0 : std::max(kLeastUnsavedSeconds, kLeastUnsavedPart * saved);
+  const double of_reports = kLeastUnsavedReports * seconds(std::chrono::milliseconds(root.report.pause_ms()));
+  const double least = is_last ? 0 : std::max({kLeastUnsavedSeconds, kLeastUnsavedPart * saved, of_reports});
   if (root.report.stats().run_seconds() <= saved + least || wait_for_turn(job) > Duration{}) return;
   root.lease = root.renewed_lease();
   root.lease.set_revision(root.lease.revision() + 1);
@@ -163,7 +171,8 @@ bool Dispatcher::is_needy(const Job& job) const {
     return false;
   if (job.root && job.root->report.is_abandoned() && now() - job.root->since >= kLeastRestartInterval)
     return true;
-  return !job.root || job.root->lost || now() - job.root->heard >= kQuietRoot;
+  return !job.root || job.root->lost ||
+         now() - job.root->heard >= kQuietRoot + std::chrono::milliseconds(job.root->report.pause_ms());
 }
 
 Duration Dispatcher::wait_for_turn(const Job& job) const {
@@ -269,6 +278,7 @@ Task<> Dispatcher::assign(Job& job) {
   if (lease.first_start() == 0) lease.set_first_start(next_first_start());
   lease.set_node(choice->node.bytes());
   lease.set_node_name(roster_.nodes().at(choice->node).name());
+  if (starts_batch(job)) co_return co_await order_batch(job, choice->node, std::move(lease), std::move(code));
   co_await order_root(job, *choice, std::move(lease), std::move(code));
 }
 
@@ -282,11 +292,11 @@ Task<> Dispatcher::order_root(Job& job, JobQueue::Choice choice, Lease lease, Co
   // A paused node would find the order when it resumed, and take the job from the root that it had by then.
   const bool is_there = co_await answers_in_time(job, choice);
   RootOrder rows;
-  const bool has_rows = !is_there || !is_row(job.id) || co_await succeeds(add_rows(job, lease, rows));
+  const bool has_rows = !is_there || !is_row(job.id) || co_await succeeds(add_words(job, rows));
   if (job.ended) co_return;
   const bool is_wanted =
       !job.root || (job.root->lease.attempt() == replaced && (job.root->lease.is_over() || is_needy(job)));
-  if (!is_there || !has_rows || !is_wanted || queue_.is_held(job.id)) co_return withdraw(job, lease);
+  if (!is_there || !has_rows || !is_wanted || queue_.is_held(job.id)) co_return tell_queue(job);
 
   job.last_order = lease.attempt();
   job.late_nodes.clear();
@@ -305,12 +315,7 @@ Task<> Dispatcher::order_root(Job& job, JobQueue::Choice choice, Lease lease, Co
   } else {
     shun(node);
   }
-  if (!job.root || job.root->lease.attempt() != lease.attempt()) withdraw(job, lease);
-}
-
-void Dispatcher::withdraw(Job& job, const Lease& lease) {
-  if (std::ranges::equal(job.followers, lease.followers())) set_followers(job, {});
-  tell_queue(job);
+  if (!job.root || job.root->lease.attempt() != lease.attempt()) tell_queue(job);
 }
 
 bool Dispatcher::has_snapshot(const Hash& id) {
@@ -324,7 +329,6 @@ Lease Dispatcher::next_lease(const Job& job) const {
     const Root& old = *job.root;
     lease = old.renewed_lease();
     lease.clear_revision();
-    lease.clear_followers();
     lease.clear_is_over();
     lease.clear_lost_result();
     lease.clear_was_held();

@@ -8,9 +8,11 @@
 namespace lazuli::store {
 
 void Dispatcher::on_hold(const Hash& id) {
+  close_batch_with(id);
   if (const JobPointer job = find_or_track(id)) follow_hold(*job);
   if (is_sweep(id)) {
     for (const JobPointer& row : rows_of(id)) follow_hold(*row);
+    doubt_batches(id);
   }
   resting_.set(true);
 }
@@ -66,9 +68,7 @@ Task<> Dispatcher::set_aside_if_held(JobPointer job) {
 void Dispatcher::take_back(Job& job, Lease lease) {
   lease.set_is_over(true);
   lease.set_was_held(true);
-  lease.clear_followers();
   stop(job.root.value().node, job.id, lease.attempt());
-  set_followers(job, {});
   adopt(job, lease);
   store_lease(job, lease);
 }

@@ -9,8 +9,9 @@
 namespace lazuli::store {
 namespace {
 
-// More come with each round of the patrol.
-constexpr size_t kMostNextRows = 64;
+// More come with each round of the patrol, which is the rarer the more jobs there are.
+constexpr size_t kUsualNextRows = 64;
+constexpr size_t kJobsPerNextRow = 16;
 
 }  // namespace
 
@@ -61,9 +62,11 @@ Dispatcher::JobPointer Dispatcher::find_or_track(const Hash& id) {
 }
 
 void Dispatcher::queue_next_rows() {
-  const size_t wanted = std::min(2 * queue_.threads() + 2, kMostNextRows);
+  const size_t wanted =
+      std::min(2 * queue_.threads() + 2, std::max(kUsualNextRows, jobs_.size() / kJobsPerNextRow));
   std::vector<Hash> rows;
   for (auto& [id, sweep] : sweeps_) {
+    sweep.pool.free_overdue(now());
     while (sweep.next_rows.size() < wanted) {
       const std::optional<uint32_t> row = sweep.pool.first_free();
       if (!row) break;
@@ -73,28 +76,6 @@ void Dispatcher::queue_next_rows() {
     }
   }
   for (const Hash& row : rows) find_or_track(row);
-}
-
-void Dispatcher::set_followers(Job& job, std::vector<uint32_t> rows) {
-  Sweep* sweep = sweep_of(job.id);
-  if (sweep == nullptr || rows == job.followers) return;
-  RowPool& pool = sweep->pool;
-  std::erase_if(rows, [&](uint32_t row) { return !pool.has(row) || row == row_number(job.id); });
-  for (const uint32_t row : std::exchange(job.followers, std::move(rows))) {
-    if (pool.state(row) == RowPool::State::kFollowing) pool.set(row, RowPool::State::kFree);
-  }
-  for (const uint32_t row : job.followers) {
-    // Another replica has chosen it.
-    if (const auto next = jobs_.find(row_id(job.id, row));
-        sweep->next_rows.contains(row) && next != jobs_.end()) {
-      if (next->second->tending || !next->second->crashes.empty()) continue;
-      queue_.remove(next->first, std::nullopt);
-      jobs_.erase(next);
-      sweep->next_rows.erase(row);
-      pool.set(row, RowPool::State::kFree);
-    }
-    if (pool.state(row) == RowPool::State::kFree) pool.set(row, RowPool::State::kFollowing);
-  }
 }
 
 void Dispatcher::end_row(const Hash& id, const std::optional<Stats>& saved) {
@@ -107,6 +88,8 @@ void Dispatcher::end_row(const Hash& id, const std::optional<Stats>& saved) {
 }
 
 void Dispatcher::end_sweep(const Hash& id) {
+  doubt_batches(id);
+  drop_batches([&](const Hash& /*id*/, const Batch& batch) { return batch.sweep == id; }, {});
   sweeps_.erase(id);
   feeder_.remove(id);
   for (const JobPointer& row : rows_of(id)) end(row->id);
@@ -136,49 +119,39 @@ void Dispatcher::describe_sweep(const Hash& id, JobStatus& status) const {
     status.mutable_rows()->set_running(status.rows().running() + 1);
     const Progress& reported = row->root->report.progress();
     roots.insert(row->root->node);
-    progress.set_nodes_working(std::max({progress.nodes_working(), reported.nodes_working(), roots.size()}));
+    progress.set_nodes_working(std::max(progress.nodes_working(), reported.nodes_working()));
     progress.set_held_bytes(progress.held_bytes() + reported.held_bytes());
   }
+  for (const auto& [batch_id, batch] : batches_) {
+    if (batch.sweep != id || batch.running == 0) continue;
+    status.mutable_rows()->set_running(status.rows().running() + batch.running);
+    roots.insert(batch.node);
+  }
+  progress.set_nodes_working(std::max(progress.nodes_working(), roots.size()));
   if (status.rows().running() > 0) status.set_state(RUNNING);
   if (status.state() == QUEUED && first_waiting) progress.set_jobs_ahead(queue_.place_of(*first_waiting));
 }
 
-// `order` gets the row's words, and its followers. The job fails if those are lost.
-Task<> Dispatcher::add_rows(Job& job, Lease& lease, RootOrder& order) {
+// `order` gets the row's words. The job fails if those are lost.
+Task<> Dispatcher::add_words(Job& job, RootOrder& order) {
   const std::shared_ptr<const JobRecord> record = job.record;
-  const Rows& rows = record->rows();
-  std::optional<std::string> loss;
+  if (const Row* row = pages_.find(*record, row_number(job.id))) {
+    *order.mutable_arguments() = row->words();
+    co_return;
+  }
+  std::string loss;
   try {
-    const int page = page_of(rows, row_number(job.id));
+    const int page = page_of(record->rows(), row_number(job.id));
     const RowPage own = co_await read_page(quorum_, *record, page);
     *order.mutable_arguments() =
-        own.rows(static_cast<int>(row_number(job.id) - first_row_of(rows, page))).words();
+        own.rows(static_cast<int>(row_number(job.id) - first_row_of(record->rows(), page))).words();
+    co_return;
   } catch (const StoreError& error) {
     if (error.worth_retrying()) throw;
     loss = error.what();
   }
-  if (loss) {
-    co_await give_up(job, *loss);
-    reject("{}", *loss);
-  }
-
-  Sweep* sweep = sweep_of(job.id);
-  // A row that has been released by itself takes no others along.
-  if (sweep == nullptr || job.root || job.ended || ledger_.is_held(submission_of(job.id))) co_return;
-  const std::vector<uint32_t> numbers = sweep->pool.choose_followers(rows, queue_.threads());
-  if (numbers.empty()) co_return;
-  const int page = page_of(rows, numbers.front());
-  // A replica that is short of room, or has lost the page, starts the rows one by one.
-  if (!ledger_.summary(key_of(Kind::kChunk, Hash::from_bytes(record->input().folder()), rows.pages(page))))
-    co_return;
-  set_followers(job, numbers);
-  lease.mutable_followers()->Assign(numbers.begin(), numbers.end());
-  const RowPage theirs = co_await read_page(quorum_, *record, page);
-  Followers& followers = *order.mutable_followers();
-  followers.set_common_arguments(record->arguments_size());
-  *followers.mutable_numbers() = lease.followers();
-  for (const uint32_t row : numbers)
-    *followers.add_rows() = theirs.rows(static_cast<int>(row - first_row_of(rows, page)));
+  co_await give_up(job, loss);
+  reject("{}", loss);
 }
 
 }  // namespace lazuli::store

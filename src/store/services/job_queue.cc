@@ -11,13 +11,10 @@
 namespace lazuli::store {
 namespace {
 
-// With a little more than the share started, no thread rests between one job and the next.
-constexpr double kOverlap = 1.25;
-// Beyond that, jobs start only while those younger than this take under a part of the share.
+// A job is young for so long, and for longer the more shares are running.
 constexpr Duration kFirstOldAge = 2s;
 constexpr double kAgeGrowth = 4;
 constexpr double kMostAgeGrowths = 8;
-constexpr double kYoungPart = 0.25;
 // These four are for Note [Making way].
 constexpr double kMostSharesOfRows = 4;
 constexpr double kMostWidthPerThread = 16;
@@ -74,21 +71,27 @@ uint64_t affinity(const Hash& program, const net::Peer& node) {
 }  // namespace
 
 void JobQueue::add(const Hash& id, const JobRecord& record) {
+  make_job(id, id, record);
+  enqueue(id);
+}
+
+// `name` is its id, or for a batch its sweep's.
+JobQueue::Job& JobQueue::make_job(const Hash& id, const Hash& name, const JobRecord& record) {
   User& user = users_[record.user()];
   if (record.submitted_unix_ms() > user.last_submitted_unix_ms + kLongestGapInBurst / 1ms)
     user.burst_began_unix_ms = record.submitted_unix_ms();
   user.last_submitted_unix_ms = std::max(user.last_submitted_unix_ms, record.submitted_unix_ms());
-  jobs_[id] = {.user = record.user(),
-               .program = Hash::of(record.program_hash() + record.user()),
-               .command = command_of(record),
-               .burst = is_row(id) ? submission_of(id)
+  return jobs_[id] = {.user = record.user(),
+                      .program = Hash::of(record.program_hash() + record.user()),
+                      .command = command_of(record),
+                      .burst = has_sweep_mark(name)
+                                   ? submission_of(name)
                                    : Hash::of(fmt::format("{}{}/{}", record.program_hash(), record.user(),
                                                           user.burst_began_unix_ms)),
-               .is_row = is_row(id),
-               .priority = record.limits().priority(),
-               .submitted_unix_ms = record.submitted_unix_ms(),
-               .asked_bytes = record.limits().memory_bytes()};
-  enqueue(id);
+                      .is_row = has_sweep_mark(name),
+                      .priority = record.limits().priority(),
+                      .submitted_unix_ms = record.submitted_unix_ms(),
+                      .asked_bytes = record.limits().memory_bytes()};
 }
 
 void JobQueue::enqueue(const Hash& id) {
@@ -187,21 +190,25 @@ void JobQueue::put_back(const Hash& id, uint64_t needed_bytes) {
   enqueue(id);
 }
 
+void JobQueue::learn_from_end(const Job& job, const Stats& saved) {
+  if (job.is_row) {
+    if (row_seconds_.size() >= kMaxGuesses) row_seconds_.clear();
+    double& usual = row_seconds_[job.burst];
+    const double width = std::min(width_of(job), users_.at(job.user).share);
+    usual = std::max(kRememberedPartOfRow * usual, cpu_seconds_of_all_runs(saved) / width);
+  }
+  if (saved.run_seconds() <= 0 || saved.restarts() > 0) return;
+  if (!is_long(saved)) learn_length(job, false);
+  learn(job) = {.width = wanted_seconds(saved) / saved.run_seconds(),
+                .sparks = static_cast<double>(saved.sparks_created()),
+                .node_bytes = node_bytes(saved),
+                .spreads = saved.nodes_used() > 1};
+}
+
 void JobQueue::remove(const Hash& id, const std::optional<Stats>& saved) {
   const Job job = jobs_.extract(id).mapped();
   admitted_.erase(id);
-  if (saved && job.is_row) {
-    if (row_seconds_.size() >= kMaxGuesses) row_seconds_.clear();
-    double& usual = row_seconds_[job.burst];
-    usual = std::max(kRememberedPartOfRow * usual, cpu_seconds_of_all_runs(*saved) / weight_of(job));
-  }
-  if (saved && saved->run_seconds() > 0 && saved->restarts() == 0) {
-    if (!is_long(*saved)) learn_length(job, false);
-    learn(job) = {.width = wanted_seconds(*saved) / saved->run_seconds(),
-                  .sparks = static_cast<double>(saved->sparks_created()),
-                  .node_bytes = node_bytes(*saved),
-                  .spreads = saved->nodes_used() > 1};
-  }
+  if (saved) learn_from_end(job, *saved);
   User& user = users_.at(job.user);
   user.started.erase(id);
   dequeue(id, job);
@@ -242,7 +249,10 @@ void JobQueue::divide_threads() {
   double weights = 0;
   for (const auto& [name, user] : users_) {
     double demand = user.waiting.empty() ? 0 : threads_;
-    for (const Hash& id : user.started) demand += width_of(jobs_.at(id));
+    for (const Hash& id : user.started) {
+      const Job& job = jobs_.at(id);
+      demand += width_of(job) * static_cast<double>(job.roots());
+    }
     weights += demands.emplace_back(demand / weight_of_user(name), weight_of_user(name)).second;
   }
   std::ranges::sort(demands);
@@ -268,17 +278,19 @@ void JobQueue::plan(Time now) {
   threads_ = std::max(1.0, static_cast<double>(threads));
   divide_threads();
   if (nodes_.empty() || !has_waiting()) return;
-  const Tenancy taken = tenancy();
+  Tenancy taken = tenancy();
   for (auto& [name, user] : users_) {
     if (user.waiting.empty()) continue;
     admit(user, taken, now);
     admit_short(user, taken);
   }
+  for (auto& [name, user] : users_) find_surplus(user, taken, now);
 }
 
 // A row's turn grows with the number of those that have outlasted theirs, in case all its sweep's rows are
 // long.
 bool JobQueue::is_young(const Job& job, double shares, Time now) const {
+  if (job.lanes) return true;
   const double age = seconds(now - job.start.value().at);
   if (!job.is_row)
     return age < seconds(kFirstOldAge) * std::pow(kAgeGrowth, std::min(shares, kMostAgeGrowths) - 1);
@@ -319,7 +331,7 @@ std::vector<Hash> JobQueue::end_turns_for(const Hash& id, Time now) {
     const Job& other = jobs_.at(others_id);
     if (other.start.value().has_turn_ended) continue;
     width += seen_width(other);
-    if (others_id != id &&
+    if (others_id != id && !other.lanes &&
         (other.priority < job.priority || (other.priority == job.priority && !is_young(other, shares, now))))
       candidates.emplace_back(-int64_t{other.priority}, other.start->at, others_id);
   }
@@ -391,7 +403,11 @@ void JobQueue::admit_short(User& user, const Tenancy& tenancy) {
 
 std::set<Hash> JobQueue::active() const {
   std::set<Hash> ids = admitted_;
-  for (const auto& [name, user] : users_) ids.insert(user.started.begin(), user.started.end());
+  for (const auto& [name, user] : users_) {
+    for (const Hash& id : user.started) {
+      if (!jobs_.at(id).lanes) ids.insert(id);
+    }
+  }
   return ids;
 }
 

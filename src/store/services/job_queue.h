@@ -48,6 +48,10 @@
 //
 // Such a job takes a snapshot, and waits behind those that have had fewer turns. A row's next is twice as
 // long. So no row is kept from a turn, and the rows that started first run on to their ends.
+//
+// A batch counts as a started job that is always young, with a row's width for each lane: see Note [Batches].
+// It has no turns. It gets more rows only while it would be started again, and otherwise ends when it runs
+// dry.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -62,6 +66,7 @@
 #include <string>
 #include <vector>
 
+#include "store/protocol.pb.h"
 #include "store/records.pb.h"
 #include "store/row_ids.h"
 #include "store/services/roster.h"
@@ -82,6 +87,18 @@ class JobQueue {
   // `saved` has the counters of a job that ran to its end.
   void remove(const Hash& id, const std::optional<Stats>& saved);
 
+  // These are in job_queue_batches.cc. remove() ends a batch.
+  void add_batch(const Hash& id, const Hash& sweep, const JobRecord& record, const net::Peer& node,
+                 size_t lanes, Time now);
+  void on_batch_report(const Hash& id, const BatchReport& report);
+  // Whether a run of its program has been seen.
+  [[nodiscard]] bool has_guess(const Hash& id) const { return guess_for(jobs_.at(id)).sparks != kUnknown; }
+  // For a batch that would start there in place of the waiting row. It is 0 if others have taken the room.
+  [[nodiscard]] size_t lanes_for(const Hash& row, const net::Peer& node, Time now) const;
+  // These two are as of the last plan.
+  [[nodiscard]] bool is_surplus(const Hash& batch) const { return jobs_.at(batch).is_surplus; }
+  [[nodiscard]] double planned_breadth(const std::string& user) const { return users_.at(user).breadth; }
+
   // A held job waits, and its turn never comes.
   void set_held(const Hash& id, bool is_held);
 
@@ -100,7 +117,7 @@ class JobQueue {
   }
   [[nodiscard]] bool needs_every_node(const Hash& id) const { return jobs_.at(id).needs_every_node; }
   [[nodiscard]] bool may_start(const Hash& id) const { return admitted_.contains(id); }
-  // Those that have started or may start.
+  // The jobs that have started or may start.
   [[nodiscard]] std::set<Hash> active() const;
   // With those that are held.
   [[nodiscard]] std::vector<Hash> waiting(const std::string& user) const;
@@ -128,6 +145,10 @@ class JobQueue {
 
  private:
   static constexpr double kUnknown = std::numeric_limits<double>::infinity();
+  // With a little more than the share started, no thread rests between one job and the next.
+  static constexpr double kOverlap = 1.25;
+  // Beyond that, jobs start only while the young ones take under this part of the share.
+  static constexpr double kYoungPart = 0.25;
 
   struct Guess {
     double width = kUnknown;
@@ -167,6 +188,10 @@ class JobQueue {
     Time waits_until = kNever;  // For every node.
     std::optional<Time> doubted_since;
     std::optional<Start> start;
+    std::optional<size_t> lanes;  // If it is a batch.
+    bool is_surplus = false;      // Likewise.
+
+    [[nodiscard]] size_t roots() const { return lanes.value_or(1); }
   };
   struct Place {
     int64_t lowness = INT64_MIN;  // Its priority, negated.
@@ -183,6 +208,7 @@ class JobQueue {
     std::set<Hash> held;  // And not started.
     size_t resting = 0;   // Of those that wait, how many have had a turn.
     double share = 1;     // Of the threads, as of the last plan.
+    double breadth = 1;   // Likewise, if there are batches.
     uint64_t burst_began_unix_ms = 0;
     uint64_t last_submitted_unix_ms = 0;
   };
@@ -202,9 +228,10 @@ class JobQueue {
 
   [[nodiscard]] Guess guess_for(const Job& job) const;
   [[nodiscard]] double width_of(const Job& job) const;
-  // No job counts for more than its user's whole share.
+  // No job counts for more than its user's whole share. A batch needs no overlap, and so takes that up.
   [[nodiscard]] double weight_of(const Job& job) const {
-    return std::min(width_of(job), users_.at(job.user).share);
+    const double width = width_of(job) * static_cast<double>(job.roots());
+    return (job.lanes ? kOverlap : 1) * std::min(width, users_.at(job.user).share);
   }
   [[nodiscard]] double weight_of(const User& user, int least_priority = INT_MIN) const;
   static Place place_for(const Hash& id, const Job& job) {
@@ -215,10 +242,12 @@ class JobQueue {
   [[nodiscard]] double room_for(const User& user, int priority, Time now) const;
   // With `shares` of its user's jobs running.
   [[nodiscard]] bool is_young(const Job& job, double shares, Time now) const;
+  Job& make_job(const Hash& id, const Hash& name, const JobRecord& record);
   void enqueue(const Hash& id);
   void dequeue(const Hash& id, const Job& job);
   void admit(const User& user, const Tenancy& tenancy, Time now);
   void admit_short(User& user, const Tenancy& tenancy);
+  void find_surplus(User& user, Tenancy& tenancy, Time now);
 
   // These are in job_queue_room.cc.
   [[nodiscard]] uint64_t guessed_bytes(const Job& job) const;
@@ -234,6 +263,7 @@ class JobQueue {
   [[nodiscard]] bool looks_short(const Job& job) const;
   void learn_length(const Job& job, bool is_long);
   Guess& learn(const Job& job);
+  void learn_from_end(const Job& job, const Stats& saved);
 
   const Roster::Nodes& nodes_;
   absl::flat_hash_map<Hash, Job, JobIdHash> jobs_;

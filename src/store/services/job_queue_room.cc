@@ -29,11 +29,11 @@ JobQueue::Tenancy JobQueue::tenancy() const {
     for (const Hash& id : user.started) {
       const Job& job = jobs_.at(id);
       Tenancy::Node& node = tenancy.nodes[job.start.value().root];
-      ++node.roots;
-      if (width_of(job) < 2) ++node.narrow_roots;
+      node.roots += job.roots();
+      if (width_of(job) < 2) node.narrow_roots += job.roots();
       Tenancy::Node& holder = guess_for(job).spreads ? tenancy.on_all : node;
-      ++holder.jobs;
-      holder.bytes += attainable(job, guessed_bytes(job));
+      holder.jobs += job.roots();
+      holder.bytes += job.roots() * attainable(job, guessed_bytes(job));
     }
   }
   return tenancy;

@@ -160,9 +160,7 @@ Task<> JobService::save_rows(const SaveRows& request) {
       records.push_back(outcome_record(row, last == nullptr ? 0 : round_of(*last), save.outcome()));
     }
   }
-  // The carrier is the last, since its end frees the others.
-  const bool is_carrier_unusual = !unusual.empty() && unusual.back() == &*request.saves().rbegin();
-  if (is_carrier_unusual && !records.empty()) co_await quorum_.write(std::exchange(records, {}));
+  if (!records.empty()) co_await quorum_.write(std::move(records));
   for (const Save* each : unusual) {
     try {
       co_await save(*each);
@@ -170,7 +168,6 @@ Task<> JobService::save_rows(const SaveRows& request) {
       if (error.worth_retrying()) throw;
     }
   }
-  if (!records.empty()) co_await quorum_.write(std::move(records));
 }
 
 }  // namespace lazuli::store

@@ -2,9 +2,6 @@
 
 #include <algorithm>
 
-#include "store/batch.h"
-#include "store/rows.h"
-
 namespace lazuli::store {
 namespace {
 
@@ -30,26 +27,25 @@ std::optional<uint32_t> RowPool::first_free() {
   return least_free_;
 }
 
+void RowPool::release(uint32_t row, Time now, Duration grace) {
+  if (!has(row) || (state(row) != State::kBatched && state(row) != State::kAwaited)) return;
+  set(row, grace > Duration{} ? State::kAwaited : State::kFree);
+  if (grace > Duration{}) awaited_.emplace_back(now + grace, row);
+}
+
+void RowPool::free_overdue(Time now) {
+  for (; !awaited_.empty() && awaited_.front().first <= now; awaited_.pop_front()) {
+    const uint32_t row = awaited_.front().second;
+    if (state(row) == State::kAwaited) set(row, State::kFree);
+  }
+}
+
 void RowPool::learn(double seconds) {
   mean_seconds_ += (seconds - mean_seconds_) / static_cast<double>(std::min(++timed_, kRowsInMean));
 }
 
-// Batches grow no faster than the evidence for them, and shrink towards the end, so that all threads finish
-// together.
-std::vector<uint32_t> RowPool::choose_followers(const Rows& rows, size_t threads) {
-  std::vector<uint32_t> followers;
-  const std::optional<uint32_t> first = first_free();
-  if (!first || states_.size() <= kLargestUnbatchedSweep) return followers;
-  const size_t most = std::min({kMostFollowers, timed_, free_ / (2 * threads)});
-  const uint32_t last = rows.last_rows(page_of(rows, *first));
-  double planned_seconds = 2 * mean_seconds_;
-  for (uint32_t row = *first;
-       row <= last && followers.size() < most && planned_seconds <= seconds(kUsualBatch); ++row) {
-    if (state(row) != State::kFree) continue;
-    followers.push_back(row);
-    planned_seconds += mean_seconds_;
-  }
-  return followers;
+bool RowPool::suits_batches(Duration patience) const {
+  return states_.size() > kLargestUnbatchedSweep && 2 * mean_seconds_ < seconds(patience);
 }
 
 }  // namespace lazuli::store

@@ -89,6 +89,7 @@ struct ToyLog {
   std::map<Hash, double> breadths;
   std::vector<Hash> order;  // Of first starts.
   size_t threads = 0;
+  size_t node_threads = 1;
   size_t running = 0;
   size_t running_wide = 0;
   std::map<std::string, size_t> users_running_wide;
@@ -170,7 +171,7 @@ class ToyNode : public net::Process, NodeLink::Listener {
     runs_.erase(job);
   }
   [[nodiscard]] NodeUse use() const override {
-    NodeUse use{.memory_limit_bytes = kToyNodeBytes, .crash = crash_};
+    NodeUse use{.threads = log_.node_threads, .memory_limit_bytes = kToyNodeBytes, .crash = crash_};
     for (const auto& [job, run] : runs_) {
       if (!says(run.block, "large")) continue;
       use.live_bytes += kLargeBytes;
@@ -207,7 +208,8 @@ class ToyNode : public net::Process, NodeLink::Listener {
   void tick(const Hash& job, Run& run, Time now) {
     const Duration span = std::min(now - std::exchange(run.ticked, now), kTick);
     const auto narrow = std::ranges::count_if(runs_, [](const auto& entry) { return !entry.second.wide; });
-    const int64_t turns = run.wide ? static_cast<int64_t>(log_.running_wide) : narrow;
+    const auto turns =
+        static_cast<int64_t>(run.wide ? log_.running_wide : (narrow - 1) / log_.node_threads + 1);
     run.left -= span / turns;
     run.ticks = now + (run.left < kTick / turns ? (run.left + 1ns) * turns : kTick);
 
