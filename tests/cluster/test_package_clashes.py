@@ -660,7 +660,7 @@ def test_a_module_that_a_plain_folder_has_dropped_is_gone(cluster, plain, printi
 
 
 def test_so_is_one_of_a_folder_that_is_moved_and_has_all_its_modules_renamed(cluster, plain, printing, program):
-    old = plain("before", Awl=1, Cobbler="Awl")
+    old = plain("before", Bodkin=1, Cobbler="Bodkin")
     old.rename(old.with_name("after"))
     folder = plain("after", Tack=2, Saddler="Tack")
     assert "Cobbler=1 is stale" in cluster.fails(1, "eval", printing("Cobbler"))
@@ -669,8 +669,8 @@ def test_so_is_one_of_a_folder_that_is_moved_and_has_all_its_modules_renamed(clu
     cluster.ok("push", program(module_text("Tack", 3), folder / "Tack.hs"))
     assert cluster.ok("eval", printing("Saddler")) == "[3]\n"
     # The file does not bring back the rest of the old push.
-    cluster.ok("push", program(module_text("Awl", 4), folder / "Awl.hs"))
-    assert cluster.ok("eval", printing("Awl", "Saddler")) == "[4,3]\n"
+    cluster.ok("push", program(module_text("Bodkin", 4), folder / "Bodkin.hs"))
+    assert cluster.ok("eval", printing("Bodkin", "Saddler")) == "[4,3]\n"
     assert "Cobbler=1 is stale" in cluster.fails(1, "eval", printing("Cobbler"))
 
 
