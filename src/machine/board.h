@@ -36,6 +36,9 @@ class Board {
   // Whether any search has begun.
   [[nodiscard]] bool has_been_used();
   void close(uint64_t id);
+  // Counts the searches that were their tasks' outermost.
+  void count_driven() { ++driven_; }
+  [[nodiscard]] uint64_t driven() const { return driven_; }
   // Whether the search began on another node, or another has been heard to take part.
   [[nodiscard]] bool is_shared(uint64_t id);
   // Gives the least key so far. An empty one is none.
@@ -99,6 +102,7 @@ class Board {
 
   const Options options_;
   std::atomic<bool> has_news_ = false;
+  std::atomic<uint64_t> driven_ = 0;
   SpinLock lock_;
   UniqueNumbers ids_{options_.key_range};
   uint64_t uses_ = 0;

@@ -50,6 +50,7 @@ inline std::optional<Header> claim(Value thunk, TaskId id) {
 struct DrivenSearches {
   uint64_t outermost = 0;  // The board of a `minimise`, or 0.
   uint64_t ended = 0;      // Of those.
+  uint64_t begun = 0;      // Likewise, but a snapshot does not keep it.
 };
 
 struct alignas(64) Task {

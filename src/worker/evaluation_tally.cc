@@ -34,6 +34,10 @@ void describe_searches(machine::Machine& machine, const sched::Tasks& tasks, sto
   if (find.text) stats.set_found(*find.text);
   if (tasks.root() != nullptr) stats.set_searches_ended(machine.task(tasks.root()->id).searches.ended);
   if (!machine.board().has_been_used()) return;
+  auto& more = *stats.mutable_more();
+  more["searches"] = static_cast<double>(machine.board().driven());
+  if (tasks.root() != nullptr)
+    more["searches_of_main"] = static_cast<double>(machine.task(tasks.root()->id).searches.begun);
 
   std::optional<std::pair<store::SearchSoFar::Driver, uint64_t>> first;
   for (const sched::TaskRecord* task : tasks.all()) {
