@@ -8,8 +8,8 @@ namespace {
 constexpr int kReadsPerTurn = 2;
 constexpr size_t kMaxControlBytes = 4096;
 constexpr size_t kKeptCapacityBytes = 1024;
-// A busy connection is timed by a ping that travels with a message. The answer costs a message of its own, so
-// only the first few are frequent.
+// A busy connection is timed by a ping that travels with an urgent message, since only those wait for round
+// trips. The answer costs a packet of its own, so only the first few are frequent.
 constexpr int kEarlyTimings = 8;
 constexpr Duration kEarlyTimingInterval = 100ms;
 constexpr Duration kTimingInterval = 2s;
@@ -129,7 +129,7 @@ void Connection::seal(Outbox* outbox) {
   if (outbox != nullptr && outbox->has_due(now_)) {
     last_used_ = now_;
     const Duration interval = pings_ < kEarlyTimings ? kEarlyTimingInterval : kTimingInterval;
-    if (now_ - ping_sent_ > interval && outbox->bytes() < kTlsRecordBytes) ping();
+    if (now_ - ping_sent_ > interval && outbox->has_urgent() && outbox->bytes() < kTlsRecordBytes) ping();
   }
   if (outbox == nullptr || !outbox->inside_frame()) plaintext.append(std::exchange(control_, {}));
   if (outbox != nullptr) outbox->fill(plaintext, records_per_write_ * kTlsRecordBytes, now_, closing_);

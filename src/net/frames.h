@@ -57,6 +57,7 @@ class Outbox {
   [[nodiscard]] size_t bytes() const { return bytes_; }
   [[nodiscard]] bool inside_frame() const { return urgent_.begun; }
   [[nodiscard]] bool inside_message() const { return urgent_.begun || bulk_.begun; }
+  [[nodiscard]] bool has_urgent() const { return !urgent_.entries.empty(); }
   [[nodiscard]] bool has_due(Time now) const { return urgent_.due(now) || bulk_.due(now); }
 
  private:

@@ -7,7 +7,7 @@
 // - A message; from a user: 1 GiB; 64 MiB.
 // - Queued for one peer before senders are asked to wait; before the link breaks: 4 MiB; 2 GiB.
 // - Received and not yet handled, before reading stops: 64 MiB.
-// - Idle connections that a process keeps: 64, and any used in the last 2 s.
+// - Idle connections that a process keeps: 64, and any used within 2 s, or 0.1 s for each that is idle.
 //
 // A node or replica whose loop has made no progress for 5 s stops answering, so the others take it for paused
 // until the loop goes on. The loop makes progress while it has a core or waits for one. So this finds a loop

@@ -11,6 +11,8 @@ constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kStrangerPatience = 10s;
 // Longer than the gap between heartbeats, so a connection that the other side watches is never closed.
 constexpr Duration kIdleTime = 2s;
+// An exchange between all nodes pauses between its rounds, and it takes long to dial them all again.
+constexpr Duration kIdleTimePerLine = 100ms;
 
 // Whether silence on the line would mean anything.
 bool expects_answer(const Line& line) {
@@ -92,8 +94,9 @@ void Switchboard::trim_pool() {
     }
   }
   std::ranges::sort(idle, {}, &Line::last_used);
+  const Duration idle_time = std::max(kIdleTime, kIdleTimePerLine * std::ssize(idle));
   for (size_t i = 0; i + options_.pool_connections < idle.size(); ++i) {
-    if (now_ - idle[i]->last_used() < kIdleTime) break;
+    if (now_ - idle[i]->last_used() < idle_time) break;
     if (idle[i]->dead) continue;
     idle[i]->say_goodbye();
     serve(*idle[i], /*readable=*/false);

@@ -33,7 +33,7 @@ void IncomingLetters::file(absl::FunctionRef<void(const net::Peer&, std::string_
 
 void IncomingLetters::note(const net::Peer& from, size_t bytes) {
   const std::scoped_lock lock(mutex_);
-  if ((unacknowledged_bytes_[from] += bytes) >= Letters::kWindowBytes / 4) owed_.insert(from);
+  if ((unacknowledged_bytes_[from] += bytes) >= Letters::kTakenBytes) owed_.insert(from);
   has_news_ = true;
 }
 

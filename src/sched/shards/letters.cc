@@ -14,7 +14,10 @@ constexpr size_t kLeastOpenBytes = size_t{4} << 20;
 constexpr size_t kLimitPerOpen = 512;
 constexpr size_t kLeastLetterBytes = size_t{16} << 10;
 constexpr size_t kMostLetterBytes = size_t{512} << 10;
-constexpr Duration kLongestOpen = 50ms;
+// Open letters leave when the node's last source ends. Failing that, they leave when nothing has been posted
+// for a while, or when they are old. A flush is a packet for every node, so with more nodes it is rarer.
+constexpr Duration kLongestPause = 50ms;
+constexpr Duration kOpenPerNode = 2ms;
 // A new letter has room for at most so many pieces like its first.
 constexpr size_t kPiecesPerRoom = 32;
 
@@ -30,8 +33,9 @@ constexpr size_t kZeroBytes = sizeof(table::Word) - kShardMessageMark.size() - 1
 
 }  // namespace
 
-Letters::Letters(ShardLinks& links, size_t limit_bytes)
+Letters::Letters(ShardLinks& links, const net::Peer& self, size_t limit_bytes)
     : links_(links),
+      self_(self),
       open_bytes_(std::max(limit_bytes / kLimitPerOpen, kLeastOpenBytes)),
       backlog_bytes_(std::clamp(limit_bytes / kLimitPerBacklog, kWindowBytes, kMostBacklogBytes)) {}
 
@@ -101,23 +105,35 @@ void Letters::drop_queue(Link& link) {
   for (const std::string& message : std::exchange(link.queue, {})) queued_bytes_ -= message.size();
 }
 
-Time Letters::send(Time now) {
-  if (now >= flush_at_) flush();
+void Letters::update_watch(const net::Peer& peer, Link& link) {
+  const bool is_owed = link.untaken_bytes >= kTakenBytes;
+  if (std::exchange(link.is_watched, is_owed) != is_owed) is_owed ? links_.watch(peer) : links_.unwatch(peer);
+}
+
+Time Letters::flush_time(Time posted_at) const {
+  if (opened_at_ == kNever) return kNever;
+  const Duration longest = std::max(kLongestPause, kOpenPerNode * std::ssize(outgoing_));
+  return std::min(opened_at_ + longest, std::max(opened_at_, posted_at) + kLongestPause);
+}
+
+Time Letters::send(Time now, Time posted_at) {
   std::vector<std::pair<net::Peer, std::string>> leaving;
   Time due = kNever;
   {
     const std::scoped_lock lock(mutex_);
+    if (now >= flush_time(posted_at)) {
+      for (auto& [peer, link] : outgoing_) close(link);
+    }
     has_news_ = false;
-    flush_at_ = open_letters_ == 0 ? kNever
-                : flush_at_ > now  ? std::min(flush_at_, now + kLongestOpen)
-                                   : now + kLongestOpen;
+    opened_at_ = open_letters_ == 0 ? kNever : std::min(opened_at_, now);
+    due = flush_time(posted_at);
     for (auto& [peer, link] : outgoing_) {
-      if (!link.queue.empty() && !std::exchange(link.is_watched, true)) links_.watch(peer);
       for (; !link.queue.empty() && link.untaken_bytes < kWindowBytes; link.queue.pop_front()) {
         link.wholes -= std::min<size_t>(link.wholes, 1);
         link.untaken_bytes += link.queue.front().size();
         leaving.emplace_back(peer, std::move(link.queue.front()));
       }
+      update_watch(peer, link);
       if (link.queue.empty()) continue;
       link.stalled_since = std::min(link.stalled_since, now);
       if (has_room()) continue;
@@ -128,12 +144,15 @@ Time Letters::send(Time now) {
       }
     }
   }
+  // Each node begins with another, so that they do not all write to one at once.
+  std::ranges::rotate(leaving,
+                      std::ranges::find_if(leaving, [&](const auto& each) { return each.first > self_; }));
   for (auto& [peer, message] : leaving) {
     queued_bytes_ -= message.size();
     bytes_sent_ += message.size();
     links_.send_about_shards(peer, std::move(message), net::Priority::kBulk);
   }
-  return std::min(due, flush_at_);
+  return due;
 }
 
 void Letters::on_taken(const net::Peer& from, size_t bytes) {
@@ -141,7 +160,8 @@ void Letters::on_taken(const net::Peer& from, size_t bytes) {
   Link& link = outgoing_[from];
   link.untaken_bytes -= std::min(bytes, link.untaken_bytes);
   link.stalled_since = kNever;
-  if (!link.queue.empty()) has_news_ = true;
+  if (link.queue.empty()) return update_watch(from, link);
+  has_news_ = true;
 }
 
 void Letters::on_peer_lost(const net::Peer& peer) {

@@ -4,6 +4,9 @@
 //
 //     post --> open letter --large, old or flushed--> queue --the window has room--> sent --Taken-->
 //     forgotten
+//
+// A node is watched only while it owes a Taken, since nothing else here waits for it. So a broken link can
+// lose fewer than kTakenBytes unseen, which never closes the window. The targets find out by an inquiry.
 #pragma once
 
 #include <atomic>
@@ -22,11 +25,13 @@ namespace lazuli::sched {
 class Letters {
  public:
   static constexpr size_t kWindowBytes = size_t{2} << 20;
+  // A receiver says what it has filed once that is so much.
+  static constexpr size_t kTakenBytes = kWindowBytes / 4;
   // Only a defect lets a node that is not lost take or send nothing for so long. Mail is then given up.
   static constexpr Duration kLongestStall = 60s;
 
   // `limit_bytes` is the job's.
-  Letters(ShardLinks& links, size_t limit_bytes);
+  Letters(ShardLinks& links, const net::Peer& self, size_t limit_bytes);
 
   void add(const net::Peer& to, const table::Piece& piece);
   // The start of a message, with room for so many more bytes.
@@ -48,8 +53,8 @@ class Letters {
 
   // The loop's.
 
-  // Returns when to call it again, unless has_news().
-  Time send(Time now);
+  // Returns when to call it again, unless has_news(). `posted_at` is when a source last added anything.
+  Time send(Time now, Time posted_at);
   void on_taken(const net::Peer& from, size_t bytes);
   void on_peer_lost(const net::Peer& peer);
   [[nodiscard]] uint64_t bytes_sent() const { return bytes_sent_; }
@@ -67,8 +72,11 @@ class Letters {
   bool enqueue(Link& link, size_t place, std::string message);
   void close(Link& link);
   void drop_queue(Link& link);
+  void update_watch(const net::Peer& peer, Link& link);
+  [[nodiscard]] Time flush_time(Time posted_at) const;
 
   ShardLinks& links_;
+  const net::Peer self_;
   const size_t open_bytes_;
   const size_t backlog_bytes_;
   std::mutex mutex_;
@@ -78,7 +86,7 @@ class Letters {
   size_t open_letters_ = 0;
 
   // The loop's.
-  Time flush_at_ = kNever;
+  Time opened_at_ = kNever;  // Of the oldest open letter.
   uint64_t bytes_sent_ = 0;
 };
 

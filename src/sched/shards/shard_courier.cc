@@ -341,7 +341,8 @@ Time ShardCourier::send_letters(Time now) {
     look_at_waits(now);
   }
   if (!letters_.has_news() && now < next_letters_) return next_letters_;
-  next_letters_ = letters_.send(now);
+  spares_.watch_partners();
+  next_letters_ = letters_.send(now, posted_at_);
   if (letters_.has_room() && waits_for_room_.exchange(false)) has_news_ = true;
   return next_letters_;
 }

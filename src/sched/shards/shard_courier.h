@@ -212,7 +212,7 @@ class ShardCourier : private table::Courier {
   Clock& clock_;
   const net::Peer self_;
   std::atomic<bool> has_peers_;
-  Letters letters_{links_, machine_.heap().limit_bytes()};
+  Letters letters_{links_, self_, machine_.heap().limit_bytes()};
   IncomingLetters incoming_{links_};
   ShardSpares spares_{machine_, heap_, links_, letters_, self_};
   std::atomic<bool> has_news_ = false;

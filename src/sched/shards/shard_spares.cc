@@ -47,6 +47,7 @@ std::optional<ShardSpares::Posted> ShardSpares::keep(const ShardPlan& plan, uint
   if (*partner != self_) {
     const std::scoped_lock lock(mutex_);
     on_their_way_.insert(spare);
+    new_partners_.emplace_back(exchange, *partner);
   }
   // A part for each block, since large buffers are mapped afresh in every process on the way.
   for (size_t part = 0; part < runs.size(); ++part) {
@@ -88,7 +89,22 @@ void ShardSpares::stop_awaiting(const Posted& spare) {
   on_their_way_.erase(spare);
 }
 
+void ShardSpares::watch_partners() {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& entry : std::exchange(new_partners_, {}))
+    if (partners_.insert(entry).second) links_.watch(entry.second);
+}
+
+void ShardSpares::unwatch_partners(absl::FunctionRef<bool(uint64_t, const net::Peer&)> is_done) {
+  std::erase_if(partners_, [&](const auto& entry) {
+    if (!is_done(entry.first, entry.second)) return false;
+    links_.unwatch(entry.second);
+    return true;
+  });
+}
+
 void ShardSpares::on_peer_lost(const net::Peer& peer) {
+  unwatch_partners([&](uint64_t, const net::Peer& partner) { return partner == peer; });
   for (const auto& [reply, recall] : std::map(unanswered_)) {
     if (recall.partner == peer) on_recalled(reply, {});
   }
@@ -194,6 +210,7 @@ void ShardSpares::step(const ShardOwners& owners) {
 
 void ShardSpares::forget(uint64_t exchange) {
   machine_.tables().spares().forget(exchange);
+  unwatch_partners([&](uint64_t number, const net::Peer&) { return number == exchange; });
   const std::scoped_lock lock(mutex_);
   tips_.erase(tips_.lower_bound({exchange, 0}), tips_.upper_bound({exchange, UINT64_MAX}));
   chains_.erase(chains_.lower_bound({exchange, 0}), chains_.upper_bound({exchange, UINT64_MAX}));

@@ -2,6 +2,8 @@
 // Note [Spares]. The calls up to has_tip() come from any evaluator, and the rest from the loop.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <cstdint>
 #include <map>
@@ -53,6 +55,8 @@ class ShardSpares : private heap::Roots {
   bool is_on_its_way(const Posted& spare);
   void stop_awaiting(const Posted& spare);
   void on_peer_lost(const net::Peer& peer);
+  // A partner is watched from before a spare leaves for it until that exchange is forgotten.
+  void watch_partners();
 
   [[nodiscard]] bool has_news() const { return has_news_; }
   // These two need the evaluators stopped. The first is GlobalHeap::lend(), under the exchange's lease if it
@@ -83,6 +87,7 @@ class ShardSpares : private heap::Roots {
 
   void sweep(heap::Collector& collector) override;
   void forget(uint64_t exchange);
+  void unwatch_partners(absl::FunctionRef<bool(uint64_t exchange, const net::Peer& partner)> is_done);
   void deliver(uint64_t reply, Name name, std::string_view letter);
   void on_recalled(uint64_t reply, std::string_view letter);
 
@@ -96,6 +101,7 @@ class ShardSpares : private heap::Roots {
   uint64_t lost_ = 0;
   std::atomic<uint64_t> pasts_posted_ = 0;
   std::map<uint64_t, Recall> unanswered_;  // By their replies. The loop's. It watches their partners.
+  std::set<std::pair<uint64_t, net::Peer>> partners_;  // With their exchanges. The loop's, and watched.
 
   std::mutex mutex_;
   std::map<uint64_t, Lease> leases_;
@@ -106,6 +112,7 @@ class ShardSpares : private heap::Roots {
   std::map<std::pair<uint64_t, uint64_t>, std::vector<net::Peer>> chains_;
   std::vector<Recall> recalls_;
   std::set<Posted> on_their_way_;
+  std::vector<std::pair<uint64_t, net::Peer>> new_partners_;
 };
 
 }  // namespace lazuli::sched

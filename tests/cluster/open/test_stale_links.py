@@ -96,7 +96,6 @@ def test_a_node_that_has_called_every_replica_is_listed_as_reachable_once_its_po
     assert comes_true(is_reachable, seconds=20)
 
 
-@known_bug("a node watches each peer that it has had a letter for, until the job ends")
 @on_fleets(**NEVER, LAZULI_SWITCHES="-race")
 def test_few_pairs_of_nodes_talk_once_a_table_is_finished(fleet):
     machines = range(1, 13)
