@@ -64,6 +64,7 @@ struct Link {
   LinkMeter meter;
   Time last_transfer = Time::min();
   Time retry_at = kNever;
+  bool awaits_turn = false;  // To dial.
 };
 
 // A connection and its place in the switchboard.

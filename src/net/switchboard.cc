@@ -132,9 +132,36 @@ void Switchboard::pursue(Link& link) {
       past != history_.end() && past->second.failures > 1) {
     due = past->second.epoch_began + kFirstBackoff * (1 << std::min(past->second.failures, kMostDoublings));
   }
-  if (due <= now_) return dial(link);
-  link.retry_at = std::min(link.retry_at, due);
-  upkeep_by(due);
+  if (due > now_) {
+    link.retry_at = std::min(link.retry_at, due);
+    return upkeep_by(due);
+  }
+  if (!link.watches.empty() || link.outbox.has_urgent()) return dial(link);
+  if (has_turn_to_dial()) {
+    fresh_dials_.emplace_back(link.key, now_);
+    return dial(link);
+  }
+  if (!std::exchange(link.awaits_turn, true)) awaiting_turn_.push_back(link.key);
+  upkeep_by(now_ + kFreshDialTime);
+}
+
+bool Switchboard::has_turn_to_dial() {
+  std::erase_if(fresh_dials_, [this](const auto& dial) {
+    const Link* link = find(dial.first);
+    return now_ - dial.second >= kFreshDialTime || link == nullptr || link->lines.empty() ||
+           link->writer != nullptr;
+  });
+  return fresh_dials_.size() < kMostFreshDials;
+}
+
+void Switchboard::give_turns_to_dial() {
+  while (!awaiting_turn_.empty() && has_turn_to_dial()) {
+    Link& link = link_for(awaiting_turn_.front());
+    awaiting_turn_.pop_front();
+    link.awaits_turn = false;
+    pursue(link);
+  }
+  if (!awaiting_turn_.empty()) upkeep_by(now_ + kFreshDialTime);
 }
 
 void Switchboard::post(Event event) {

@@ -15,6 +15,12 @@
 //     in doubt --a ping sent since is answered--> stale: it is reported lost, and its messages are dropped
 //        '------the link breaks or finishes-----> dialled, with its messages. It is not reported lost
 //
+// Note [Turns to dial]
+// An exchange between all nodes begins with a letter for each. If all were dialled at once, every pair would
+// make two connections, and on a crowded machine the last handshakes would time out. So a link that has only
+// bulk messages, and is not watched, waits while kMostFreshDials others are being dialled. Often the peer
+// calls first. A dial counts only while it is fresh, so silent peers hold up the others little.
+//
 // Note [Namesakes]
 // A replica's name can be given to a new machine while the old one still goes by it. So a replica believes a
 // caller's name only if the call comes from where the name leads, or from the process that answered when it
@@ -98,6 +104,9 @@ class Switchboard final : Connection::Owner {
   // Deadlines are looked at no more often than this, so a thousand watched peers cost ten passes a second.
   static constexpr Duration kUpkeepInterval = 100ms;
 
+  static constexpr size_t kMostFreshDials = 16;
+  static constexpr Duration kFreshDialTime = 100ms;
+
   // What outlives a link to an address that has failed.
   struct History {
     uint64_t epoch = 0;
@@ -114,6 +123,8 @@ class Switchboard final : Connection::Owner {
   Link& link_for(const Peer& peer);
   void post(Event event);
   void pursue(Link& link);
+  bool has_turn_to_dial();
+  void give_turns_to_dial();
   void doubt(Link& link, Incarnation life);
   void release_doubts(Link& link);
 
@@ -151,7 +162,9 @@ class Switchboard final : Connection::Owner {
   bool accepting_ = true;
   bool more_to_read_ = false;
   bool holds_sends_ = false;
-  std::vector<Peer> held_;  // Keys of links.
+  std::vector<Peer> held_;          // Keys of links.
+  std::deque<Peer> awaiting_turn_;  // Likewise.
+  std::vector<std::pair<Peer, Time>> fresh_dials_;
   int backlogs_ = 0;
   std::unique_ptr<Connection::Buffers> buffers_;
   Shaper shaper_;

@@ -30,6 +30,7 @@ bool Switchboard::poll(Time now) {
       serve(*line, (event.events & ~uint32_t{EPOLLOUT}) != 0);
     }
   }
+  give_turns_to_dial();
   return more_to_read_;
 }
 

@@ -43,6 +43,7 @@ void Switchboard::run_timers(Time now) {
     if (!lines_[i]->dead) check_liveness(*lines_[i], late);
   }
   trim_pool();
+  give_turns_to_dial();
   tend_links();
 }
 

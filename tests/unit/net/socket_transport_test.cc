@@ -426,6 +426,24 @@ TEST(Sockets, IdleConnectionsCloseWithoutLoss) {
   EXPECT_EQ(hub.sockets->counters().broken_links, 0);
 }
 
+TEST(Sockets, BulkMessagesForManyPeersAreDialledInTurnAndSilentOnesHoldUpNone) {
+  constexpr size_t kSilent = 400;
+  std::vector<Descriptor> silent;
+  Station a;
+  for (size_t i = 0; i < kSilent; ++i) {
+    silent.push_back(listen_at(Address::loopback(0)));
+    a.say(Peer::any_at(bound_address(silent.back())), "letter", Priority::kBulk);
+  }
+  EXPECT_LT(a.sockets->counters().open_connections, kSilent);
+  Station last;
+  Station asked;
+  a.say(last.peer(), "letter", Priority::kBulk);
+  a.say(asked.peer(), "question");
+  ASSERT_TRUE(run_until({&a, &last, &asked}, [&] { return !asked.messages.empty(); }));
+  EXPECT_THAT(last.messages, IsEmpty());
+  EXPECT_TRUE(run_until({&a, &last}, [&] { return !last.messages.empty(); }));
+}
+
 TEST(Sockets, AProcessThatIsBusyOrFarBehindIsNotSuspected) {
   Station a;
   Station busy;
