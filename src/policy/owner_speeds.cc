@@ -44,7 +44,12 @@ Evidence evidence_of(size_t exchanges, Duration took) {
   return exchanges >= 4 && took >= 250ms ? Evidence::kShort : Evidence::kNone;
 }
 
-double judged_speed(double speed, size_t threads, bool is_maker, std::vector<double> lateness,
+bool may_lead(bool is_maker, size_t nodes) {
+  constexpr size_t kFewNodes = 16;
+  return !is_maker && nodes <= kFewNodes;
+}
+
+double judged_speed(double speed, size_t threads, bool may_lead, std::vector<double> lateness,
                     Evidence evidence) {
   constexpr double kGreat = 2.2;
   constexpr double kSmall = 1.3;
@@ -59,7 +64,7 @@ double judged_speed(double speed, size_t threads, bool is_maker, std::vector<dou
   const bool is_early = lateness[last - last / 4] < 1 / least;
   if (!is_late && !is_early) return speed;
   // One node with too much holds up all, where one with too little costs little.
-  const double most = !is_maker && lateness[last - last / 4] < 1 / kGreat ? 2 * full : std::max(full, speed);
+  const double most = may_lead && lateness[last - last / 4] < 1 / kGreat ? 2 * full : std::max(full, speed);
   return std::clamp(speed / lateness[is_late ? last / 2 : last - last / 2], kLeastSpeed * full, most);
 }
 

@@ -31,9 +31,11 @@ std::vector<double> lateness(std::span<const Delivery> deliveries, size_t shards
 // difference.
 enum class Evidence : uint8_t { kNone, kShort, kLong };
 Evidence evidence_of(size_t exchanges, Duration took);
-// From a node's lateness in those exchanges. The maker never gets more than its threads, since its own mail
-// needs no link.
-double judged_speed(double speed, size_t threads, bool is_maker, std::vector<double> lateness,
+// Not the maker, since its own mail needs no link. Nor one of many: its double share would save next to
+// nothing, and double the round if it was quick only by chance.
+bool may_lead(bool is_maker, size_t nodes);
+// From a node's lateness in those exchanges. Only one that `may_lead` gets more than its threads.
+double judged_speed(double speed, size_t threads, bool may_lead, std::vector<double> lateness,
                     Evidence evidence);
 
 struct Candidate {

@@ -127,8 +127,8 @@ void ShardOwners::learn(const ShardPlan& plan, size_t shards, std::vector<policy
 void ShardOwners::judge(policy::Evidence evidence) {
   bool has_changed = false;
   for (auto& [peer, node] : nodes_) {
-    const double speed =
-        policy::judged_speed(node.speed, node.threads, peer == self_, node.lateness, evidence);
+    const double speed = policy::judged_speed(
+        node.speed, node.threads, policy::may_lead(peer == self_, nodes_.size()), node.lateness, evidence);
     if (std::exchange(node.speed, speed) == speed) continue;
     spdlog::debug("for tables, {} has the speed of {:.2f} threads", peer.address.str(), speed);
     has_changed = true;

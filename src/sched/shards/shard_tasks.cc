@@ -9,6 +9,9 @@ namespace lazuli::sched {
 namespace {
 
 constexpr uint64_t kMostHops = 8;
+// Long tasks take turns. All of a node's sources would so begin at once, and none could be shared. Those that
+// `main` waits for hold up nothing else that it needs.
+constexpr Duration kNeededShardIsLongAfter = 2s;
 
 }  // namespace
 
@@ -16,9 +19,12 @@ constexpr uint64_t kMostHops = 8;
 std::vector<Stamp> ShardTasks::start(std::span<const Value> thunks, table::Role role, const Rank& maker) {
   const uint64_t depth = role == table::Role::kGuess ? 0 : 1;
   std::vector<Stamp> stamps;
-  for (const Value thunk : thunks)
-    stamps.push_back(
-        Tasks::stamp(tasks_.start(thunk, maker.child(depth, started_++), Urgency::kSpeculative)));
+  for (const Value thunk : thunks) {
+    TaskRecord& task = tasks_.start(thunk, maker.child(depth, started_++), Urgency::kSpeculative);
+    if (role != table::Role::kGuess && !Rank::awaited().is_before(maker))
+      task.long_after = kNeededShardIsLongAfter;
+    stamps.push_back(Tasks::stamp(task));
+  }
   return stamps;
 }
 

@@ -127,15 +127,16 @@ TEST(Speeds, ANodeThatOthersHaveHelpedCountsAsLate) {
 }
 
 TEST(Speeds, ChangeOnlyIfMostRoundsAgree) {
-  EXPECT_EQ(judged_speed(4, 4, false, {1, 9, 8}, Evidence::kLong), 4);
-  EXPECT_EQ(judged_speed(4, 4, false, {2, 1.5, 8}, Evidence::kLong), 2);
-  EXPECT_EQ(judged_speed(4, 4, false, {2, 1.5, 8}, Evidence::kShort), 4);
-  EXPECT_EQ(judged_speed(4, 4, false, {4, 3, 8}, Evidence::kShort), 1);
-  EXPECT_EQ(judged_speed(1, 4, false, {2, 1.5, 8}, Evidence::kShort), 0.5);
-  EXPECT_EQ(judged_speed(2, 4, false, {0.5, 0.4, 0.6}, Evidence::kLong), 4);
-  EXPECT_EQ(judged_speed(4, 4, false, {0.5, 0.4, 0.6}, Evidence::kLong), 4);
-  EXPECT_EQ(judged_speed(4, 4, false, {0.2, 0.4, 0.3}, Evidence::kLong), 8);
+  EXPECT_EQ(judged_speed(4, 4, true, {1, 9, 8}, Evidence::kLong), 4);
+  EXPECT_EQ(judged_speed(4, 4, true, {2, 1.5, 8}, Evidence::kLong), 2);
+  EXPECT_EQ(judged_speed(4, 4, true, {2, 1.5, 8}, Evidence::kShort), 4);
+  EXPECT_EQ(judged_speed(4, 4, true, {4, 3, 8}, Evidence::kShort), 1);
+  EXPECT_EQ(judged_speed(1, 4, true, {2, 1.5, 8}, Evidence::kShort), 0.5);
+  EXPECT_EQ(judged_speed(2, 4, true, {0.5, 0.4, 0.6}, Evidence::kLong), 4);
   EXPECT_EQ(judged_speed(4, 4, true, {0.5, 0.4, 0.6}, Evidence::kLong), 4);
+  EXPECT_EQ(judged_speed(4, 4, may_lead(false, 4), {0.2, 0.4, 0.3}, Evidence::kLong), 8);
+  EXPECT_EQ(judged_speed(4, 4, may_lead(true, 4), {0.2, 0.4, 0.3}, Evidence::kLong), 4);
+  EXPECT_EQ(judged_speed(4, 4, may_lead(false, 200), {0.2, 0.4, 0.3}, Evidence::kLong), 4);
 }
 
 }  // namespace
