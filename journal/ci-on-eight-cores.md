@@ -54,6 +54,6 @@ The first should wait until its victim has given its part and holds much, and th
 | --- | --- | --- |
 | `Deaths.OfANodeThatHasGivenItsPart*` | 1 of 14; 3 of 8. The job is repaired and does not go back, presumably since the node held little | Half of eight seeds must go back |
 | `Scheduling.ShortRoundsLoseLittle*` | Its gain is 0.895 in both, but no spark was stolen | It tries seeds until one is, and each must meet the old limit |
-| `Tables.ASearchOutlivesOneDeathAfterAnother` | 0 of 22; 1 of 8. Five spares are lost, and the answer is right. **The cause is not known, and may be new** | The old seed is an expected failure, and three others must pass |
+| `Tables.ASearchOutlivesOneDeathAfterAnother` | 0 of 22; 1 of 8. Five spares are lost, and the answer is right. [The race was old](bugs/tables/closed-exchange-opened-again.md) | All four seeds must pass |
 
 `test_a_restore_gives_the_backup*` failed once on a crowded machine, with no violation: its clients had had time for only three deletions of data, and none had succeeded. It now adds rounds until each kind of request has.

@@ -1,12 +1,14 @@
 // What tables cost beside other work and after a death, in virtual time.
+#include "graph/names/tables.h"
+#include "graph/snapshots/crossings.h"
 #include "node/snapshots/director.h"
 #include "policy/losses.h"
 #include "policy/owner_speeds.h"
 #include "policy/referee.h"
 #include "sched/shards/letters.h"
-#include "simulation/known_bug.h"
 #include "simulation/targets.h"
 #include "simulation/trial.h"
+#include "table/courier.h"
 
 namespace lazuli::simulation {
 namespace {
@@ -145,6 +147,36 @@ TEST(Tables, ANodeThatJoinsDuringARepairLeavesItAlone) {
   EXPECT_EQ(store::counter(stats, "table_inquiries"), 0);
 }
 
+// A lost target can ask for that a moment before its exchange closes. The moment lies within one step of the
+// maker, so the test asks in its stead.
+TEST(Tables, ARequestToPostAgainDoesNotOpenAClosedExchange) {
+  const store::Stats stats = puzzle_struck_at(12, 1h, [](Cluster& cluster) {
+    const std::string close = sched::begin_message(sched::ShardMessage::kClose).take();
+    uint64_t exchange = 0;
+    cluster.network().set_tap([&](const net::Address&, net::Message& message) {
+      if (message.bytes.starts_with(close)) exchange = ByteReader(message.bytes.substr(close.size())).word();
+    });
+    cluster.run_until_answered(kNever, [&] { return exchange != 0; });
+    cluster.network().set_tap({});
+    const size_t root = cluster.root().value();
+    const net::Address victim = cluster.address((root + 1) % 4);
+    cluster.network().suspect(cluster.address(root), victim);
+    cluster.network().crash(victim);
+    cluster.network().run_for(1us);
+
+    machine::Machine& machine = cluster.heaps(root).front()->innards().tables.machine;
+    const heap::Heap::Access access(machine.heap());
+    const Value sources = machine.heap().allocate(Header::make(Kind::Constructor, 0, 32));
+    std::ranges::fill(sources.pointers(), Value::nullary(0));
+    machine.tables().call(Primitive::ShardsPlace, sources.bits,
+                          exchange + static_cast<uint64_t>(table::Role::kAgain));
+  });
+  EXPECT_EQ(later_runs(stats), 0);
+  EXPECT_EQ(store::counter(stats, "table_rounds_repeated"), 2);
+  EXPECT_GT(store::counter(stats, "table_spares_recalled"), 0);
+  EXPECT_EQ(store::counter(stats, "table_spares_lost"), 0);
+}
+
 TEST(Tables, ALevelThatASnapshotHasCutIsPostedAgain) {
   const ScopedSwitch no_lulls(node::kLulls, false);
   const store::Stats stats = puzzle_struck_at(30, 5ms, [](Cluster& cluster) {
@@ -195,13 +227,8 @@ store::Stats search_struck_at(Duration snapshot_interval, Duration delay,
 
 // Each victim has kept spares for the next, or taken over shards from the last.
 TEST(Tables, ASearchOutlivesOneDeathAfterAnother) {
-  for (const uint64_t seed : {2, 3, 4}) EXPECT_EQ(later_runs(search_struck_at(1h, 10ms, {3, 2, 1}, seed)), 0);
-}
-
-TEST(Tables, ASearchKeepsItsSparesWheneverThoseDeathsCome) {
-  store::Stats stats;
-  KNOWN_BUG(stats = search_struck_at(1h, 10ms, {3, 2, 1}), "table_spares_lost");
-  EXPECT_EQ(later_runs(stats), 0);
+  for (const uint64_t seed : {1, 2, 3, 4})
+    EXPECT_EQ(later_runs(search_struck_at(1h, 10ms, {3, 2, 1}, seed)), 0);
 }
 
 TEST(Tables, ASearchHasSparesAgainAfterARestore) {
@@ -317,6 +344,23 @@ TEST(Tables, SourcesGoOnPostingAgainIfTheNodeThatAskedForThatDies) {
       /*slice=*/10ms);
   EXPECT_EQ(later_runs(stats), 0);
   EXPECT_LT(last_posted_at - struck_at, 8s);
+}
+
+// Each source runs for longer than a spark may before it has to take turns.
+TEST(Tables, ANodeThatLagsSharesSourcesEvenIfTheyAreLong) {
+  spdlog::set_level(spdlog::level::off);
+  const ScopedSwitch no_race(policy::kRace, false);
+  const ScopedSwitch no_retreat(policy::kRetreat, false);
+  const ScopedSwitch equal_shares(policy::kMeasuredShares, false);
+  const Program program = program_at("bench/tables/regroup/Main.hs", {"even", "400000", "2"});
+  Cluster cluster(
+      1, {.nodes = 4, .settings = {.snapshots = {.interval = 1h}, .safe_points_per_run = 2000}, .slice = 4ms},
+      program);
+  cluster.submit();
+  cluster.run_until_answered(kNever, [&] { return cluster.root().has_value(); });
+  cluster.node((cluster.root().value_or(0) + 1) % 4)->slow_down(3);
+  EXPECT_TRUE(cluster.run_until_answered(cluster.network().now() + 1h));
+  EXPECT_GE(store::counter(cluster.status().stats(), "table_sources_shared"), 4);
 }
 
 TEST(Tables, ASlowNodeDoesNotSlowASearch) {

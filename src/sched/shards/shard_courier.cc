@@ -16,6 +16,8 @@ namespace {
 // Some are never closed, because their maker fails or dies.
 constexpr size_t kMaxExchanges = 1024;
 constexpr Duration kLeastPatience = 1s;
+// Among many senders one is always late, and every node would then inquire of every other.
+constexpr Duration kPatiencePerSender = 5ms;
 // A spare comes in one letter, and without it all the rounds before may have to be repeated.
 constexpr Duration kPatienceForSpare = 10s;
 
@@ -180,7 +182,8 @@ Value ShardCourier::await(const table::Claim& claim) {
   if (!arrived || *arrived >= claim.blocks) return {};
   const std::shared_ptr<const OpenExchange> exchange = find(claim.exchange);
   if (!exchange || exchange->plan->share_of(claim.zone).owner != self_) return {};
-  return wait_for({.claim = claim, .patience = kLeastPatience});
+  return wait_for({.claim = claim,
+                   .patience = kLeastPatience + kPatiencePerSender * std::ssize(exchange->plan->nodes())});
 }
 
 bool ShardCourier::wants_spare(uint64_t exchange, table::Zone zone) {
@@ -222,7 +225,7 @@ void ShardCourier::close(uint64_t exchange) {
 std::shared_ptr<OpenExchange> ShardCourier::find(uint64_t exchange) {
   const std::scoped_lock lock(mutex_);
   const auto found = exchanges_.find(exchange);
-  return found == exchanges_.end() ? nullptr : found->second;
+  return found == exchanges_.end() || std::ranges::count(closed_, exchange) > 0 ? nullptr : found->second;
 }
 
 std::shared_ptr<const ShardPlan> ShardCourier::find_plan(uint64_t exchange) {
@@ -384,6 +387,9 @@ std::shared_ptr<const ShardPlan> ShardCourier::new_plan(const Round& round, cons
     if (earlier != nullptr || !depth) return nullptr;
     return std::make_shared<const ShardPlan>(self_, owners_.assign(size_t{1} << *depth));
   }
+  // A request to post again can come just after the exchange has closed. A fresh plan would have other
+  // partners than those who have its spares.
+  if (earlier == nullptr && spares_.has_lease(round.exchange)) return nullptr;
   if (earlier == nullptr) return std::make_shared<const ShardPlan>(self_, owners_.assign(shards));
   const auto is_lost = [&](const net::Peer& node) { return earlier->lost.contains(node); };
   return std::make_shared<const ShardPlan>(*earlier->plan, owners_.assign(shards), is_lost);

@@ -42,7 +42,8 @@
 //
 // - Letters that a node has not yet filed from one sender: 2 MB.
 // - Letters that wait to be sent: 1/16 of the job's limit on the node, up to 1 GB. Then sources wait.
-// - A wait for mail, without progress: 1 s, and then until every sender has answered or is lost.
+// - A wait for mail, without progress: 1 s and 5 ms for each sender, and then until every sender has answered
+// or is lost.
 // - A queue or an answer that stands still, though no node is lost: 60 s.
 // - A wait for a spare to arrive; for one to come back; for the nodes, before a job's first round: 1 s, and
 //   more behind many letters; 10 s; 0.2 s.

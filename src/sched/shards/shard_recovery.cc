@@ -86,6 +86,7 @@ Fate ShardCourier::fate_of_target(const table::Claim& claim, const OpenExchange*
 Value ShardCourier::join(Value round, uint64_t exchange) {
   if (!may_spread()) return {};
   const std::shared_ptr<const OpenExchange> open = find(exchange);
+  if (!open && spares_.has_lease(exchange)) return {};  // It has closed, so its targets have spares.
   const Time now = clock_.read({});
   const auto is_under_way = [&](const Mending& mending) {
     const Value value = mending.round ? machine_.inspect(mending.round.get()) : Value{};
