@@ -93,7 +93,7 @@ void Evaluation::on_message(net::Message message, Time now) {
 
 void Evaluation::set_is_fetching_files(bool is_fetching) {
   is_fetching_files_ = is_fetching;
-  news_ |= kAttention;
+  next_timer_ = {};
 }
 
 void Evaluation::pause_for(Time& now, absl::FunctionRef<void()> work) {
