@@ -132,6 +132,7 @@ These cited commits are no longer in the repository: 070e5a6b, 09292ce0, 0add28a
 | [Late roots](late-roots.md) | A node that is slow to answer is passed over |
 | [Profiles](profiles.md) | Sampling the heap in major collections, and naming local functions |
 | [Waiting at scale](waiting-at-scale.md) | Who files a table's mail, and why long levels do not overlap |
+| [Tables on small machines](tables-on-small-machines.md) | Fewer packets between all pairs, and why processors and the slowest tenth still bound a level |
 | [Gifts](gifts.md) | Moving a heap to nodes that join, and why it is not evened out among the others |
 | [Columns](columns.md) | Buying columns, and what stops eight nodes |
 | [Vector loops](vector-loops.md) | Eight rounds of a loop at once, while none of them would leave |

@@ -14,5 +14,5 @@ Evaluators also see an exchange as closed from the call that closes it, and not 
 
 **Cost.** None.
 
-**Tests.** The old seed is among those that must pass again. Its race lasts for less than one step of the maker: about 60 placings of a death around the end of a level all missed it.
+**Tests.** The old seed is among those that must pass again, but other changes have since moved it off the race, which its log had shown. That race lasts for less than one step of the maker: about 70 placings of a death around the end of a level all missed it.
 So `Tables.ARequestToPostAgainDoesNotOpenAClosedExchange` makes the late request itself, and loses two spares without the fix.
