@@ -28,6 +28,7 @@
 #include "graph/repair/severances.h"
 #include "graph/snapshots/crossings.h"
 #include "machine/spill/baler.h"
+#include "policy/sowing.h"
 
 namespace lazuli::graph {
 namespace {
@@ -232,13 +233,14 @@ GlobalHeap::GlobalHeap(Options options, machine::Machine& machine, Host& host)
 
 GlobalHeap::~GlobalHeap() = default;
 
-std::string GlobalHeap::lend(std::span<const Value> thunks, const net::Peer& borrower) {
+std::string GlobalHeap::lend(std::span<const Value> thunks, const net::Peer& borrower, bool is_sown) {
   Tables& tables = parts_->tables;
   const PeerId to = tables.links.id_of(borrower);
   parts_->meet(to);
   tables.links.flush(to);
   parts_->copying.findings.exchange().hurry();
   parts_->own_results.cut_finished();
+  if (is_sown) parts_->placement.on_sown();
   ByteWriter out;
   out.byte(kWireVersion);
   const Packer::Result result = parts_->packer.pack(
@@ -246,7 +248,8 @@ std::string GlobalHeap::lend(std::span<const Value> thunks, const net::Peer& bor
        .budget_bytes = kFirstPacketBytes + thunks.size() * kBytesPerSpark,
        .whole_bytes = std::min((1 + thunks.size()) * kWholeBytesPerSpark, kMaxPacketBytes / 4),
        .roots = Plan::Roots::Sparks,
-       .lends = true},
+       .lends = true,
+       .is_sown = is_sown},
       thunks);
 
   out.varint(result.number);
@@ -277,6 +280,15 @@ std::vector<Value> GlobalHeap::borrow(const net::Peer& lender, std::string_view 
     if (const Id request = in.varint(); request != 0) parts_->demands.add_spark(from, request, thunk);
   }
   return thunks;
+}
+
+bool GlobalHeap::keeps_trees() {
+  Tables& tables = parts_->tables;
+  for (uint32_t code = 0; code < tables.options.code.size(); ++code) {
+    if (tables.placeholders.has_dropped_loan(code) && parts_->copying.costs.verdict(code).grows_cheap_tree)
+      return false;
+  }
+  return parts_->collection.task_bytes() >= policy::kLeastOwnBytes;
 }
 
 bool GlobalHeap::take_back(const net::Peer& borrower) {

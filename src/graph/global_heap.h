@@ -61,7 +61,10 @@ class GlobalHeap {
 
   // Lends thunks that nobody has entered. The bytes must go to the borrower's borrow(), as an urgent message,
   // before any other call on this object.
-  std::string lend(std::span<const Value> thunks, const net::Peer& borrower);
+  std::string lend(std::span<const Value> thunks, const net::Peer& borrower, bool is_sown = false);
+  // Whether the last major collection found that this node's own tasks keep a heap, and nothing shows that
+  // the trees which it lends are searched only once. See Note [Sowing].
+  bool keeps_trees();
   // One value for each thunk lent, in order; a few may have been entered. Each is kept alive, and written
   // back once any task has updated it, until the lender cancels the loan. Throws Error on malformed bytes.
   std::vector<Value> borrow(const net::Peer& lender, std::string_view bytes);

@@ -19,11 +19,17 @@ bool EarlyMessages::keep(net::Message message) {
     bytes_ += weight(messages_.emplace_back(std::move(message)));
     return true;
   }
-  std::erase_if(messages_, [&](const net::Message& kept) {
-    if (kept.from == message.from && !is_hint(kept)) bytes_ -= weight(kept);
-    return kept.from == message.from;
-  });
+  drop(message.from);
   return false;
+}
+
+bool EarlyMessages::drop(const net::Peer& sender) {
+  const size_t bytes_before = bytes_;
+  std::erase_if(messages_, [&](const net::Message& kept) {
+    if (kept.from == sender && !is_hint(kept)) bytes_ -= weight(kept);
+    return kept.from == sender;
+  });
+  return bytes_ != bytes_before;
 }
 
 std::vector<net::Message> EarlyMessages::take() { return std::exchange(*this, {}).messages_; }

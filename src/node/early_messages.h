@@ -20,6 +20,8 @@ class EarlyMessages {
 
   // Returns false if there is no room. Nothing of the sender's is then left, and it must be told.
   [[nodiscard]] bool keep(net::Message message);
+  // All of one sender's. Returns whether it may wait for an answer.
+  bool drop(const net::Peer& sender);
   // In the order in which they came.
   std::vector<net::Message> take();
   // Those who may wait for an answer.

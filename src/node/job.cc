@@ -258,6 +258,7 @@ void Job::on_notice(wire::Notice& notice, Time now) {
     }
     case wire::Notice::kOutput:
     case wire::Notice::kHasSpare:
+    case wire::Notice::kKeptTreeBytes:
     case wire::Notice::kLull:
     case wire::Notice::BODY_NOT_SET:
       break;

@@ -46,6 +46,7 @@ class JobTree {
   void spread(Time now);
   void update_roster(std::span<const net::Peer> members);
   bool invite(size_t places) { return roster_.invite(places); }
+  void sow(uint64_t tree_bytes) { roster_.sow(tree_bytes); }
   void close(sched::Roster::Closure closure, Time now);
   void pulse(Time now);
   void set_wants_timelines(bool wanted) { wants_timelines_ = wanted; }

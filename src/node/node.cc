@@ -5,14 +5,12 @@
 #include <algorithm>
 #include <utility>
 
-#include "node/early_messages.h"
 #include "store/rpc/rpc.h"
 
 namespace lazuli::node {
 namespace {
 
 constexpr size_t kEndedRunsKept = 4096;
-constexpr size_t kMaxEarlyMessages = 512;
 
 std::filesystem::path folder(const Settings& settings, const std::string& name) {
   return settings.data_dir.empty() ? std::filesystem::path{} : settings.data_dir / name;
@@ -68,25 +66,29 @@ void Node::on_message(net::Message message, Time now) {
 
 void Node::on_unknown_run(RunId run, net::Message message, Time now) {
   const bool may_join = !left_.contains(run) && !jobs_.contains(run) && !is_draining_;
-  wire::Control reply;
-  reply.mutable_gone();
   if (message.channel == net::Channel::kJobs) {
     const auto control = parse<wire::Control>(message.bytes);
     if (!control.has_pulse() && (!control.has_report() || control.report().is_last())) return;
     if (may_join && control.has_pulse()) {
       if (std::optional<sched::Roster> roster = JobTree::announced(control.pulse(), members_))
         return join(run, message.from, control, std::move(*roster), now);
+      wire::Control reply;
       reply.mutable_report()->set_lacks_spec(true);
+      return send_in_run(transport_, message.from, net::Channel::kJobs, run, reply.SerializeAsString());
     }
-  } else if (may_join && is_hint(message)) {
-    early_.emplace_back(run, std::move(message));
-    if (early_.size() > kMaxEarlyMessages) early_.pop_front();
-    return;
+  } else if (may_join) {
+    return strays_.keep(run, std::move(message), now);
   } else if (has_ended_everywhere(run)) {
     // The sender is about to hear of it too, and would only begin repairs.
     return;
   }
-  send_in_run(transport_, message.from, net::Channel::kJobs, run, reply.SerializeAsString());
+  refuse(run, message.from);
+}
+
+void Node::refuse(RunId run, const net::Peer& sender) {
+  wire::Control reply;
+  reply.mutable_gone();
+  send_in_run(transport_, sender, net::Channel::kJobs, run, reply.SerializeAsString());
 }
 
 bool Node::has_ended_everywhere(RunId run) const {
@@ -104,10 +106,7 @@ void Node::join(RunId run, const net::Peer& parent, const wire::Control& control
   }
   Job& job = add(run, Job::join(context_, run, parent, control.pulse(), std::move(roster), now));
   job.on_control(parent, control, now);
-  for (auto& [its_run, message] : early_) {
-    if (its_run == run) job.on_message(std::move(message), now);
-  }
-  std::erase_if(early_, [&](const auto& entry) { return entry.first == run; });
+  for (net::Message& message : strays_.take(run)) job.on_message(std::move(message), now);
 }
 
 bool Node::make_way(const std::string& id, uint64_t attempt, Time now) {
@@ -128,6 +127,7 @@ void Node::on_peer_lost(const net::Peer& peer, Time now) {
   shelf_.on_peer_lost(peer);
   keeper_.on_peer_lost(peer);
   partners_.on_peer_lost(peer);
+  strays_.on_peer_lost(peer);
   for (const auto& [run, job] : jobs_) {
     if (!job->is_over()) job->on_peer_lost(peer, now);
   }
@@ -221,7 +221,7 @@ Time Node::step(Time now) {
   spare_vault_.poll(now);
   store_.step(now);
   context_.workshop.poll();
-  Time next = shelf_.step(now);
+  Time next = std::min(shelf_.step(now), strays_.step(now));
   for (const auto& [run, job] : jobs_) next = std::min(next, job->serve(now));
   next = std::min({next, cores_.step(now), sweeper_.step(now), spare_sweeper_.step(now)});
   next = std::min(next, store_.step(now));

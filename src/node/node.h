@@ -21,6 +21,7 @@
 #include "node/data_shelf.h"
 #include "node/job.h"
 #include "node/root_job.h"
+#include "node/strays.h"
 
 namespace lazuli::node {
 
@@ -64,6 +65,7 @@ class Node : public net::Process, private store::NodeLink::Listener {
 
   std::shared_ptr<const code::Executable> parse_executable(const std::string& bytes);
   void on_unknown_run(RunId run, net::Message message, Time now);
+  void refuse(RunId run, const net::Peer& sender);
   [[nodiscard]] bool has_ended_everywhere(RunId run) const;
   void join(RunId run, const net::Peer& parent, const wire::Control& control, sched::Roster roster, Time now);
   // Leaves the job's earlier runs. Returns false if there is a later one.
@@ -102,7 +104,7 @@ class Node : public net::Process, private store::NodeLink::Listener {
   std::map<Hash, RootJob*> roots_;
   absl::flat_hash_set<RunId> left_;  // Runs that this node will not join again.
   std::deque<RunId> ended_;          // Those of left_ that can be forgotten in time, oldest first.
-  std::deque<std::pair<RunId, net::Message>> early_;  // From thieves that heard of a run first.
+  Strays strays_{std::bind_front(&Node::refuse, this)};
   std::shared_ptr<const code::Executable> last_executable_;
   std::string last_executables_bytes_;
   store::Crash last_crash_;

@@ -239,6 +239,13 @@ void RootJob::share_data(uint32_t data, Time now) {
   follow_roster({}, now);
 }
 
+void RootJob::sow(uint64_t tree_bytes, Time now) {
+  if (!is_running()) return;
+  tree().sow(tree_bytes);
+  tree().pulse(now);
+  follow_roster({}, now);
+}
+
 void RootJob::invite_more(const store::Stats& stats, Time now) {
   if (!tree().has_spread() || tree().roster().is_whole()) return;
   const bool lacks_memory =
@@ -309,6 +316,7 @@ void RootJob::on_notice(wire::Notice& notice, Time now) {
     Job::on_notice(notice, now);
     return share_data(notice.wants_file().data(), now);
   }
+  if (notice.has_kept_tree_bytes()) return sow(notice.kept_tree_bytes(), now);
   if (notice.has_lull()) return director_.on_lull();
   if (!notice.has_output()) return Job::on_notice(notice, now);
   if (!is_running()) return;

@@ -73,6 +73,7 @@ class RootJob : public Job {
   void spread(Time now);
   // `main` reads that file of stored data whole.
   void share_data(uint32_t data, Time now);
+  void sow(uint64_t tree_bytes, Time now);
   void invite_more(const store::Stats& stats, Time now);
   void pulse(Time now);
   // Says in the log why work has been lost.

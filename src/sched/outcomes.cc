@@ -4,6 +4,7 @@
 
 #include "policy/lending.h"
 #include "policy/placement.h"
+#include "policy/sowing.h"
 #include "policy/threads.h"
 #include "sched/local/thunks.h"
 #include "sched/scheduler.h"
@@ -15,6 +16,14 @@ using machine::Outcome;
 
 bool is_list(std::span<const machine::Spark> made) {
   return made.size() > 1 && made.front().depth_words == made.back().depth_words;
+}
+
+// Whether one of the sparks that a task has just made is to be sown, with its siblings.
+bool is_sown(const TaskRecord& task, std::span<const machine::Spark> made, const machine::Spark& spark) {
+  if (task.rank.plot.weight == 0) return false;
+  const auto siblings = std::ranges::count(made, spark.depth_words, &machine::Spark::depth_words);
+  return Rank::fills(task.lists.of_spark(spark.depth_words).value() * static_cast<float>(siblings),
+                     task.rank.plot.weight);
 }
 
 }  // namespace
@@ -52,6 +61,7 @@ bool Scheduler::run_slice(TaskRecord& task, Time& now) {
   if (drops_sparks_) machine_.sparks().clear();
   const bool made_sparks = machine_.sparks().size() > 0;
   if (has_peers_) self.longest_task = std::max(self.longest_task, task.ran_alone + took);
+  if (!made_sparks && task.ran_alone + took > policy::kLongestUnfolding) task.is_ahead = false;
   bool awaits_loop = made_sparks && publish_sparks(task, machine_.sparks().created() - created, took, now);
   if (const size_t length = machine_.sparks().take_list(); length > 0) {
     task.lists.end_last(length);
@@ -140,6 +150,12 @@ bool Scheduler::publish_sparks(TaskRecord& task, uint64_t created, Duration took
   // A scout shows that they are the next of a stream.
   if (task.is_root && (is_outermost || machine_.sparks().scout())) outermost_sparks_ = root_sparks_.load();
   sparks_.add_made(made, task.rank, task.sparks_made, {now, creator}, task.lists);
+  if (is_sown(task, made, made.front())) {
+    sowing_.on_made();
+    call_loop();
+  }
+  task.is_ahead = task.is_ahead && (is_sown(task, made, made.back()) ||
+                                    may_leave(made.back().thunk, made.back().code, /*is_sample=*/true));
   own().last_code = task.last_code = made.back().code;
   if (has_peers_) ballast_.on_shown(made.back().code, took);
   const bool awaits_loop = has_peers_ && note_sparks(made, task.rank, task.sparks_made, task.lists);

@@ -296,7 +296,6 @@ TaskRecord* Scheduler::start(Sparks::Taken spark, Time now) {
 
 // A long look is kept for samples, and for the kinds of spark that have left before.
 bool Scheduler::may_leave(Value thunk, uint32_t code, bool is_sample) const {
-  constexpr size_t kLongLook = 24;
   return policy::kFollowing && !ballast_.seldom_leaves(code) &&
          reads_absent_data(
              thunk, policy::kFollowing.applies(is_sample || ballast_.follows_data(code)) ? kLongLook : 0);

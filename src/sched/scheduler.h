@@ -29,6 +29,7 @@
 #include "sched/remote/ballast.h"
 #include "sched/remote/pipelines.h"
 #include "sched/remote/shares.h"
+#include "sched/remote/sowing.h"
 
 namespace lazuli::sched {
 
@@ -43,6 +44,7 @@ struct Batch {
   bool is_own = false;     // They were made on the node that gives them.
   uint32_t hops = 0;       // How often in a row they have been sent to their data.
   bool has_input = false;  // See Note [Gifts].
+  bool is_sown = false;    // See Note [Sowing].
 };
 
 // How a spark that was sent to its data has come.
@@ -82,6 +84,7 @@ class Scheduler {
     // The node that has a new spark's input, if the spark should go there; and sending sparks there.
     virtual std::optional<net::Peer> place_for(Value thunk, Value sibling, const net::Peer* sender) = 0;
     virtual bool suits_share(Value thunk, Value sibling) = 0;
+    virtual bool keeps_trees() { return false; }
     virtual void push(const net::Peer& to, const Batch& batch) = 0;
     virtual void on_root_ended(const machine::Outcome& outcome) = 0;
   };
@@ -128,6 +131,7 @@ class Scheduler {
   Ballast& ballast() { return ballast_; }
   [[nodiscard]] const Pipelines& pipelines() const { return pipelines_; }
   Shares& shares() { return shares_; }
+  Sowing& sowing() { return sowing_; }
   Grains& grains() { return grains_; }
   Sparks& sparks() { return sparks_; }
   Scales& scales() { return scales_; }
@@ -150,6 +154,7 @@ class Scheduler {
   void pass_on_codes();
   // While it is full, the node starts no spark.
   void set_full(bool is_full) { is_full_ = is_full; }
+  [[nodiscard]] bool is_full() const { return is_full_; }
   // Before any task has run. Every spark is then dropped as soon as it is made.
   void drop_sparks() { drops_sparks_ = true; }
   [[nodiscard]] bool drops_sparks() const { return drops_sparks_; }
@@ -165,6 +170,12 @@ class Scheduler {
   [[nodiscard]] bool has_sleepers() const { return has_sleepers_; }
   // Returns whether the spark belongs on another node. It then leaves at the next settle().
   bool leave_for_data(const Rank& rank, Value thunk, Value sibling, const Arrival& arrival = {});
+  bool keeps_trees() { return listener_.keeps_trees(); }
+  // Siblings, with the rank of the first. They too leave at the next settle().
+  void send_sown(const net::Peer& node, const Rank& rank, std::span<const Value> thunks);
+  // Starts a spark whose own sparks other nodes wait for, ahead of all others. Returns false if the
+  // node has no room for that.
+  bool unfold(const Rank& rank, Value thunk, Time now);
   [[nodiscard]] Duration collected() const { return machine_.heap().statistics().collection_time; }
 
   [[nodiscard]] size_t evaluators() const { return evaluators_.size(); }
@@ -278,7 +289,9 @@ class Scheduler {
   bool stays(const Rank& rank, Value thunk, Value sibling, const Arrival& arrival = {});
   void send_to(const net::Peer& node, const Rank& rank, Value thunk, uint32_t hops);
   void push_leaving();
+  void push(const net::Peer& node, Batch batch);
   void start_here(const Notes::Spark& spark, Time now);
+  void note_start(TaskRecord& task, Value thunk, Time now);
   // See Note [Shares].
   void share_out(const Notes::List& round, Time now);
 
@@ -327,7 +340,9 @@ class Scheduler {
   uint64_t sparks_made_ = 0;  // By no task of its own.
   uint64_t known_waste_ = 0;
   std::map<std::pair<net::Peer, uint32_t>, Batch> leaving_;  // By where they go, and their hops.
+  std::map<net::Peer, std::vector<Batch>> sown_;
   Shares shares_;
+  Sowing sowing_{*this};
 };
 
 }  // namespace lazuli::sched

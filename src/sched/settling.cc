@@ -1,8 +1,11 @@
 // What the loop does for the evaluators: all that concerns the global heap or other nodes.
 #include <algorithm>
+#include <functional>
 #include <utility>
 
+#include "policy/lending.h"
 #include "policy/placement.h"
+#include "policy/sowing.h"
 #include "sched/scheduler.h"
 
 namespace lazuli::sched {
@@ -34,10 +37,19 @@ void Scheduler::add_borrowed(const Batch& batch, const net::Peer& lender, Time n
   auto thunk = batch.thunks.begin();
   for (const Batch::Run& run : batch.runs) {
     Rank rank = run.rank;
+    if (batch.is_sown) {
+      const std::span<const Value> siblings(thunk, run.count);
+      for (const Value sown : siblings) scales_.remember(sown, rank.weight);
+      sowing_.receive(rank, siblings, now);
+      thunk += std::ssize(siblings);
+      continue;
+    }
     for (size_t i = 0; i < run.count; ++i, ++thunk, ++rank.steps.back()) {
       const Value sibling = thunk == batch.thunks.begin() ? batch.thunks.back() : batch.thunks.front();
       scales_.remember(*thunk, rank.weight);
-      if (stays(rank, *thunk, sibling, arrival)) sparks_.add(rank, *thunk, {now, {}, /*is_borrowed=*/true});
+      if (!stays(rank, *thunk, sibling, arrival)) continue;
+      const bool leads_on = batch.hops > 0 && ballast_.leads_to_others(*thunk);
+      if (!leads_on || !unfold(rank, *thunk, now)) sparks_.add(rank, *thunk, {now, {}, /*is_borrowed=*/true});
     }
   }
   push_leaving();
@@ -59,6 +71,7 @@ void Scheduler::settle(Time now) {
   pass_on_codes();
   for (Notes::Page& page : notes_.pages()) read_notes(page, now);
   refused_ = 0;
+  sowing_.step(now);
   push_leaving();
   tasks_.resume_paused();
   tasks_.drop_abandoned();
@@ -123,7 +136,9 @@ void Scheduler::read_notes(Notes::Page& page, Time now) {
     }
     // It has not been lent yet, even if it is to leave.
     const Value sibling = (&spark == &page.made.front() ? page.made.back() : page.made.front()).thunk;
-    stays(spark.rank, spark.thunk, sibling);
+    if (stays(spark.rank, spark.thunk, sibling) && ballast_.has_sown() &&
+        ballast_.leads_to_others(spark.thunk))
+      unfold(spark.rank, spark.thunk, now);
   }
   page.made.clear();
   for (const Notes::Listed& listed : page.listed) listener_.on_listed(listed.value, listed.header);
@@ -152,10 +167,23 @@ void Scheduler::send_on_rest(uint32_t code) {
 }
 
 void Scheduler::start_here(const Notes::Spark& spark, Time now) {
-  const Grains::Key key{spark.thunk.header().low(), spark.rank.depth_words};
+  note_start(tasks_.start(spark.thunk, spark.rank, Urgency::kSpeculative), spark.thunk, now);
+}
+
+// A walk of a spread tree would otherwise reach each node only once all the nodes above it had got there in
+// their own work.
+bool Scheduler::unfold(const Rank& rank, Value thunk, Time now) {
+  if (!policy::kUnfolding || is_full_ || drops_sparks_ || !SparkQueue::is_waiting(thunk) ||
+      tasks_.waiting() >= policy::kMostBegunPlots * evaluators_.size() || is_wasteful(now))
+    return false;
+  note_start(tasks_.start_ahead(thunk, rank), thunk, now);
+  return true;
+}
+
+void Scheduler::note_start(TaskRecord& task, Value thunk, Time now) {
+  const Grains::Key key{thunk.header().low(), task.rank.depth_words};
   last_spark_time_ = grains_.mean(key).value_or(Duration{});
   tasks_.stalls().on_started(key, last_spark_time_, now);
-  TaskRecord& task = tasks_.start(spark.thunk, spark.rank, Urgency::kSpeculative);
   task.grain = key;
   task.began_at = now;
 }
@@ -170,6 +198,7 @@ bool Scheduler::leave_for_data(const Rank& rank, Value thunk, Value sibling, con
   if (!SparkQueue::is_waiting(thunk)) return false;
   const std::optional<net::Peer> home =
       policy::kFollowing ? listener_.place_for(thunk, sibling, arrival.sender) : std::nullopt;
+  if (home && arrival.hops == 0) ballast_.on_sent_from_maker(thunk.header().low());
   home ? send_to(*home, rank, thunk, arrival.hops + 1) : ballast_.on_unplaced(thunk.header().low());
   return home.has_value();
 }
@@ -205,18 +234,38 @@ void Scheduler::send_to(const net::Peer& node, const Rank& rank, Value thunk, ui
   batch.thunks.push_back(thunk);
 }
 
-// Lending one spark may take another along.
-void Scheduler::push_leaving() {
-  if (leaving_.empty()) return;
-  for (const auto& [place, all] : std::exchange(leaving_, {})) {
-    Batch batch{.hops = place.second};
-    for (size_t i = 0; i < all.thunks.size(); ++i) {
-      if (!SparkQueue::is_waiting(all.thunks[i])) continue;
-      batch.runs.push_back(all.runs[i]);
-      batch.thunks.push_back(all.thunks[i]);
-    }
-    if (!batch.thunks.empty()) listener_.push(place.first, batch);
+void Scheduler::send_sown(const net::Peer& node, const Rank& rank, std::span<const Value> thunks) {
+  for (size_t first = 0; first < thunks.size(); first += policy::kMaxBatchSparks) {
+    const auto part = thunks.subspan(first, std::min(policy::kMaxBatchSparks, thunks.size() - first));
+    std::vector<Batch>& batches = sown_[node];
+    if (batches.empty() || batches.back().thunks.size() + part.size() > policy::kMaxBatchSparks)
+      batches.push_back({.hops = kMaxHops, .is_sown = true});
+    batches.back().runs.push_back({rank.sibling(first), part.size()});
+    batches.back().thunks.insert(batches.back().thunks.end(), part.begin(), part.end());
   }
+}
+
+void Scheduler::push_leaving() {
+  if (leaving_.empty() && sown_.empty()) return;
+  for (auto& [place, batch] : std::exchange(leaving_, {})) {
+    batch.hops = place.second;
+    push(place.first, std::move(batch));
+  }
+  for (auto& [node, batches] : std::exchange(sown_, {})) {
+    for (Batch& batch : batches) push(node, std::move(batch));
+  }
+}
+
+// Lending one spark may take another along.
+void Scheduler::push(const net::Peer& node, Batch batch) {
+  auto thunk = batch.thunks.begin();
+  for (Batch::Run& run : batch.runs) {
+    const auto end = thunk + static_cast<ptrdiff_t>(run.count);
+    run.count = std::count_if(std::exchange(thunk, end), end, SparkQueue::is_waiting);
+  }
+  std::erase_if(batch.runs, [](const Batch::Run& run) { return run.count == 0; });
+  std::erase_if(batch.thunks, std::not_fn(SparkQueue::is_waiting));
+  if (!batch.thunks.empty()) listener_.push(node, batch);
 }
 
 }  // namespace lazuli::sched

@@ -61,6 +61,7 @@ class Evaluation : public Work,
   // While it is set, has_spare() is kept up to date. It is set once the cluster has other nodes.
   void set_looks_for_spare(bool looks);
   [[nodiscard]] bool has_spare() const { return has_spare_; }
+  std::optional<uint64_t> take_kept_tree() { return scheduler_.sowing().take_news(); }
   // Takes no more work from other nodes.
   void drain();
   bool is_idle();
@@ -146,6 +147,7 @@ class Evaluation : public Work,
   void on_sparked(Header header) override { global_heap_.on_sparked(header); }
   void on_listed(Value spark, Header header) override { global_heap_.on_listed(spark, header); }
   bool suits_share(Value thunk, Value sibling) override { return global_heap_.suits_share(thunk, sibling); }
+  bool keeps_trees() override { return global_heap_.keeps_trees(); }
   void push(const net::Peer& to, const sched::Batch& batch) override { stealing_.push(to, batch, now_); }
   void on_spark_ended(Value result) override { bundles_.on_result(result); }
   void on_root_ended(const machine::Outcome& outcome) override;

@@ -199,7 +199,7 @@ void Evaluation::attend(Time& now) {
     stealing_.on_pace(pace_, now);
   stealing_.rest_until(is_fetching_files_ ? kNever : crowding_.rests_until());
   next_timer_ = std::min(stealing_.step(now), bundles_.due());
-  used_bytes_ = guard_.used_bytes();
+  used_bytes_ = guard_.used_bytes() + scheduler_.sowing().untraced_bytes();
   if (machine_.heap().statistics().major_collections != collections_at_restore_) restored_bytes_ = 0;
   // Probes still come to a node that is cut off from its parent, and so is asked for no counters.
   global_heap_.set_wait_for_turns(timeline_.totals()[Activity::kWaitingForTurn]);

@@ -67,7 +67,9 @@ void Evaluation::count(wire::Tally& tally) {
   const heap::Statistics& heap = machine_.heap().statistics();
   const graph::Counters& graph = global_heap_.counters();
   const sched::Stealing::Counters& stealing = stealing_.counters();
-  const size_t live_bytes = heap.major_collections == 0 ? machine_.heap().old_bytes() : heap.live_bytes;
+  const size_t live_bytes = heap.major_collections == 0
+                                ? machine_.heap().old_bytes()
+                                : heap.live_bytes + scheduler_.sowing().untraced_bytes();
 
   store::Stats& stats = *tally.mutable_stats();
   stats.set_log(log_.text());
@@ -139,6 +141,7 @@ void Evaluation::count(wire::Tally& tally) {
   more("abandoned_copies", graph.abandoned_copies);
   more("resumed_copies", graph.resumed_copies);
   more("loans_taken_back", graph.loans_taken_back);
+  more("sparks_sown", scheduler_.sowing().sparks_sown());
   more("rounds_of_shards", scheduler_.shares().rounds());
   (*stats.mutable_more())["max_task_seconds"] = seconds(scheduler_.longest_task());
   const Time time = context_.clock.read(now_);

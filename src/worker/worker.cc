@@ -240,6 +240,11 @@ void Worker::tell_state() {
     notice.mutable_has_spare();
     context_.node.tell(std::move(notice));
   }
+  if (const std::optional<uint64_t> bytes = evaluation_->take_kept_tree()) {
+    wire::Notice notice;
+    notice.set_kept_tree_bytes(*bytes);
+    context_.node.tell(std::move(notice));
+  }
   if (!is_draining_) return;
   if (const bool is_idle = evaluation_->is_idle(); std::exchange(told_idle_, is_idle) != is_idle) {
     wire::Notice notice;

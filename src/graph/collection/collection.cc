@@ -18,6 +18,8 @@ constexpr Duration kCostPerPage = 1us;
 constexpr int kMostCostPerGuess = 8;
 constexpr int kRestPerCost = 100;
 constexpr int kHurriedRestPerCost = 10;
+constexpr size_t kGainParts = 10;
+constexpr int kRestsInVain = 8;
 constexpr int kPinRestPerCost = 30;
 constexpr size_t kLimitPerRoomyHeap = 16;
 constexpr Duration kLeastRest = 20ms;
@@ -64,6 +66,12 @@ Duration Collection::likely_cost() const {
   return std::clamp(tables_.heap.statistics().last_major_time, guess, kMostCostPerGuess * guess);
 }
 
+// A large heap that is kept gains nothing by being traced, and every walk of it waits for the node that is.
+bool Collection::was_in_vain() const {
+  const size_t live_bytes = tables_.heap.statistics().live_bytes;
+  return live_bytes >= kSmallHeapBytes && live_bytes > old_before_bytes_ - old_before_bytes_ / kGainParts;
+}
+
 void Collection::note_cancelled(Value spark) {
   if (cancelled_.empty()) cancelled_at_ = tables_.host.now();
   cancelled_.push_back(spark);
@@ -79,8 +87,9 @@ Time Collection::step(Time now) {
       (!has_changed_ || tables_.placeholders.size() + tables_.copies.size() + thunks_.size() == 0))
     return kNever;
   const Duration cost = likely_cost();
-  const Duration rest = is_hurried ? std::max(kLeastHurriedRest, kHurriedRestPerCost * cost)
-                                   : std::max(kLeastRest, kRestPerCost * cost);
+  const Duration rest =
+      (is_hurried ? std::max(kLeastHurriedRest, kHurriedRestPerCost * cost)
+                  : std::max(kLeastRest, kRestPerCost * cost * (was_in_vain() ? kRestsInVain : 1)));
   const Time rested = collected_at_ + nodes_per_core_ * rest;
   const Time due = is_hurried && !is_hurried_ ? std::max(rested, cancelled_at_ + cost) : rested;
   if (now < due) return due;
@@ -95,6 +104,7 @@ void Collection::trace(heap::Collector& collector) {
   has_changed_ = !collector.is_major();
   if (collector.is_major()) {
     collected_at_ = tables_.host.now();
+    old_before_bytes_ = tables_.heap.old_bytes();
     runs_at_collection_ = tables_.machine.runs();
     is_hurried_ = has_releases_ = false;
     age_cache();

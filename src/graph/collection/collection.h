@@ -52,6 +52,7 @@ class Collection final : public Component, private heap::Roots {
 
   [[nodiscard]] bool may_pin_stream() const;
   [[nodiscard]] Duration likely_cost() const;
+  [[nodiscard]] bool was_in_vain() const;
   void age_cache();
   void trace_cache(heap::Collector& collector);
   void trace(heap::Collector& collector) override;
@@ -71,6 +72,7 @@ class Collection final : public Component, private heap::Roots {
   size_t needed_bytes_ = 0;
   size_t task_bytes_ = 0;
   bool is_mostly_spare_ = false;
+  size_t old_before_bytes_ = 0;  // The last major collection.
   Growth cache_growth_;
   std::vector<Value> cancelled_;  // Weak. Since the last major collection.
   Time cancelled_at_;             // The first of them.

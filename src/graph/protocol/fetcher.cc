@@ -243,6 +243,11 @@ bool Fetcher::unbind_if_varying(const Placeholder& record) {
   return true;
 }
 
+bool Fetcher::has_own_recipe(const Placeholder& record) {
+  const std::optional<Anchor> anchor = tables_.routes.anchor(record.route(), 0);
+  return anchor && anchor->value && *anchor->value != record.remote;
+}
+
 bool Fetcher::take_back(PeerId borrower) {
   const uint64_t before = tables_.counters.loans_taken_back;
   for (const Id id : tables_.placeholders.ids()) {
@@ -251,8 +256,7 @@ bool Fetcher::take_back(PeerId borrower) {
     // A thunk that others have come to read is shared, and is evaluated once.
     const bool is_private = record->role == Role::Loan && record->carrier != 0 && !record->is_wanted();
     if ((record->role != Role::Spark || record->hold.is_let_go) && !is_private) continue;
-    const std::optional<Anchor> anchor = tables_.routes.anchor(record->route(), 0);
-    if (!anchor || !anchor->value || *anchor->value == record->remote) continue;
+    if (!has_own_recipe(*record)) continue;
     recall(*record);
     ++tables_.counters.loans_taken_back;
   }
@@ -464,7 +468,16 @@ void Fetcher::on_decline(ByteReader& in, PeerId from) {
   if (record->is_wanted()) ask(*record);
 }
 
+// The thunks that went with a lost spark come back with it. Otherwise the spark would follow them to a peer
+// that has returned without them, and this node would evaluate each for that peer.
 void Fetcher::on_peer_lost(PeerId peer) {
+  for (const Id id : tables_.placeholders.ids()) {
+    Placeholder* record = tables_.placeholders.find(id);
+    if (record == nullptr || record->role != Role::Loan || record->source != peer || record->is_in_repair() ||
+        record->is_asked() || open_record(record->carrier, peer) == nullptr)
+      continue;
+    if (has_own_recipe(*record)) recall(*record);
+  }
   for (const Id id : tables_.placeholders.ids()) {
     if (Placeholder* record = open_record(id, peer)) {
       tables_.placeholders.close_request(*record);

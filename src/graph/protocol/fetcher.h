@@ -149,6 +149,7 @@ class Fetcher final : public Component {
   void change_source(Placeholder& record, PeerId source, Placeholder::Relay relay);
   void follow_relay(const Placeholder& record);
   void recall(Placeholder& record);
+  bool has_own_recipe(const Placeholder& record);
   // Returns whether its address now stands for nothing here. See Note [Varying thunks].
   bool unbind_if_varying(const Placeholder& record);
   static void turn_to_holder(Placeholder& record);

@@ -18,17 +18,25 @@
 
 namespace lazuli::sched {
 
+// See Note [Sowing].
+struct Plot {
+  float weight = 0;  // Of each. 0 if the work is not sown.
+  float number = 0;  // Of the one in which the work begins.
+};
+
 struct Rank {
+  static constexpr int kSerialBits = 40;
   // Below this level, the last step is replaced.
   static constexpr size_t kMaxSteps = 24;
 
   absl::InlinedVector<uint64_t, 4> steps;
   // The stack that one processor would have here. Shallow work is usually large.
   uint64_t depth_words = 0;
-  Weight weight;  // It has no part in the order.
+  // These two have no part in the order.
+  Weight weight;
+  Plot plot;
 
   static constexpr uint64_t step(uint64_t stack_words, uint64_t serial) {
-    constexpr int kSerialBits = 40;
     constexpr uint64_t kDeepest = (uint64_t{1} << (64 - kSerialBits)) - 1;
     return (kDeepest - std::min(stack_words, kDeepest)) << kSerialBits |
            (serial & ((uint64_t{1} << kSerialBits) - 1));
@@ -42,11 +50,26 @@ struct Rank {
   [[nodiscard]] Rank child(uint64_t stack_words, uint64_t serial, const Weight& part = {}) const {
     Rank rank = *this;
     rank.weight = part;
+    if (plot.weight > 0) rank.plot.number += rank.plots();
     if (rank.steps.size() == kMaxSteps) rank.steps.pop_back();
     rank.steps.push_back(step(stack_words, serial));
     rank.depth_words += stack_words;
     return rank;
   }
+
+  // That of the spark so many later in its list.
+  [[nodiscard]] Rank sibling(size_t later) const {
+    Rank rank = *this;
+    rank.steps.back() += later;
+    if (plot.weight > 0) rank.plot.number += static_cast<float>(later) * plots();
+    return rank;
+  }
+
+  [[nodiscard]] uint64_t serial() const { return steps.back() & ((uint64_t{1} << kSerialBits) - 1); }
+  // Of work that is sown.
+  [[nodiscard]] float plots() const { return weight.value() / plot.weight; }
+  // Whether so much weight is near enough to a plot's, or more.
+  static bool fills(float weight, float plot_weight) { return weight > 0.7F * plot_weight; }
 
   [[nodiscard]] bool is_before(const Rank& other) const { return steps < other.steps; }
 };

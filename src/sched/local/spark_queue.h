@@ -106,6 +106,13 @@ class SparkQueue {
     for (const Group* group : by_rank_) visit(group->rank_, std::span(group->sparks_).subspan(group->head_));
   }
 
+  // Unlike the searches, it visits all.
+  template <typename Visit>
+  void for_each_group(const Visit& visit) {
+    for (auto next = by_depth_.begin(); next != by_depth_.end();) tidy(**next++);
+    for (const Group* group : by_depth_) visit(*group);
+  }
+
   // Takes the group's first spark and up to `count - 1` more.
   void take(const Group& group, size_t count, std::vector<Spark>& out);
   // The same, but some may have been entered: it does not touch their thunks.

@@ -94,6 +94,10 @@ class Sparks : private heap::Roots {
       for (const SparkQueue::Spark& spark : store.batch) visit(store.batch_rank, std::span(&spark, 1));
     }
   }
+  template <typename Visit>
+  void for_each_group(const Visit& visit) {
+    for (Store& store : stores_) Latched(*this, store)->for_each_group(visit);
+  }
   [[nodiscard]] uint64_t wasted() const;
   [[nodiscard]] size_t bytes() const;
 

@@ -37,6 +37,8 @@ Grains::Key stalled_kind(const TaskRecord& task) {
 
 }  // namespace
 
+const Rank TaskRecord::kAhead = Rank::awaited();  // NOLINT(cert-err58-cpp): it allocates nothing.
+
 Tasks::Ticket::Ticket(TaskRecord& task) : task(&task) {
   const auto& steps = task.turn_rank().steps;
   const uint64_t turn = static_cast<uint64_t>(task.turn) ^ uint64_t { 1 } << 63;
@@ -113,7 +115,7 @@ TaskRecord& Tasks::add(machine::TaskId id, Rank rank, Urgency urgency) {
   task.lists.clear();
   task.grain.reset();
   task.began_at = {};
-  task.is_root = task.has_blocked = false;
+  task.is_root = task.has_blocked = task.is_ahead = false;
   task.sparks_made = task.born_old_bytes = 0;
   task.last_code = 0;
   task.ran.store({}, std::memory_order_relaxed);
@@ -143,6 +145,14 @@ TaskRecord& Tasks::begin(Value goal, Rank rank) {
 
 TaskRecord& Tasks::start(Value goal, Rank rank, Urgency urgency) {
   TaskRecord& task = spawn(goal, std::move(rank), urgency);
+  const std::scoped_lock guard(lock_);
+  enqueue(task, /*is_fresh=*/true);
+  return task;
+}
+
+TaskRecord& Tasks::start_ahead(Value goal, Rank rank) {
+  TaskRecord& task = spawn(goal, std::move(rank), Urgency::kSpeculative);
+  task.is_ahead = true;
   const std::scoped_lock guard(lock_);
   enqueue(task, /*is_fresh=*/true);
   return task;

@@ -55,6 +55,7 @@ struct alignas(heap::kCacheLineBytes) TaskRecord {
   Duration node_worked{};            // By all evaluators, when it made its first spark.
   bool is_root = false;
   bool has_blocked = false;
+  bool is_ahead = false;  // Of all ranks, while it makes sparks for other nodes.
   uint64_t sparks_made = 0;
   uint32_t last_code = 0;           // Of those, or 0 if it is unknown.
   TaskRecord* attempter = nullptr;  // The task that waits for its verdict, and for how long.
@@ -69,10 +70,12 @@ struct alignas(heap::kCacheLineBytes) TaskRecord {
   uint64_t live_before_bytes = 0;
   OpenLists lists;
 
-  [[nodiscard]] const Rank& turn_rank() const { return lent_rank ? *lent_rank : rank; }
+  [[nodiscard]] const Rank& turn_rank() const { return is_ahead ? kAhead : (lent_rank ? *lent_rank : rank); }
 
  private:
   friend class Tasks;
+
+  static const Rank kAhead;
 
   enum class State : uint8_t { kEnded, kHeld, kReady, kBlocked, kAside };
   // What it is blocked on in the end. An input is on another node, or is a task that many wait for. Stalls
@@ -194,6 +197,8 @@ class Tasks {
 
   // The rest are the loop's.
   TaskRecord& start(Value goal, Rank rank, Urgency urgency);
+  // A speculative one that is ahead.
+  TaskRecord& start_ahead(Value goal, Rank rank);
   TaskRecord& start_root(Value goal);
   void adopt_dormant(machine::TaskId id);
   // The loop has found that the task waits for one of its own sparks, so it is not stalled.

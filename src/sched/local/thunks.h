@@ -9,6 +9,8 @@
 
 namespace lazuli::sched {
 
+inline constexpr size_t kLongLook = 24;
+
 // Whether a placeholder is a field of one of the first few objects that it leads to, depth-first. Each of its
 // own variables gets so many `objects`.
 inline bool reads_absent_data(Value thunk, size_t objects) {

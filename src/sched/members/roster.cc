@@ -61,6 +61,7 @@ Roster Roster::decode(std::string_view bytes, Members members) {
   }
   roster.closure_ = {in.varint(), in.byte() != 0};
   if (roster.closure_.copy_place >= roster.size()) throw Error("malformed roster: its copy is on no node");
+  roster.sown_ = {in.varint(), in.varint()};
   return roster;
 }
 
@@ -75,6 +76,8 @@ std::string Roster::encode() const {
   for (const size_t place : absent_) out.varint(place);
   out.varint(closure_.copy_place);
   out.byte(closure_.is_home ? 1 : 0);
+  out.varint(sown_.count);
+  out.varint(sown_.tree_bytes);
   return out.take();
 }
 
@@ -110,6 +113,12 @@ bool Roster::invite(size_t places) {
   if (size() == size_before) return false;
   ++version_;
   return true;
+}
+
+void Roster::sow(uint64_t tree_bytes) {
+  invited_ = SIZE_MAX;
+  sown_ = {sown_.count + 1, tree_bytes};
+  ++version_;
 }
 
 const net::Peer& Roster::at(size_t place) const {

@@ -45,6 +45,14 @@ class Roster {
     bool operator==(const Closure&) const = default;
   };
 
+  // What the root has last said of a tree that the job keeps. See Note [Sowing].
+  struct Sown {
+    uint64_t count = 0;  // Of the times that it has.
+    uint64_t tree_bytes = 0;
+
+    bool operator==(const Sown&) const = default;
+  };
+
   // `members` need not include the root.
   Roster(const net::Peer& root, Members members, size_t invited = SIZE_MAX);
   // The encoding leaves out the members. Throws Error.
@@ -56,6 +64,8 @@ class Roster {
   void close(Closure closure);
   // The first so many places, unless more are. Returns whether any is new.
   bool invite(size_t places);
+  // It invites all.
+  void sow(uint64_t tree_bytes);
 
   // Grows with every change.
   [[nodiscard]] uint64_t version() const { return version_; }
@@ -77,6 +87,7 @@ class Roster {
     return size() - static_cast<size_t>(std::distance(absent_.begin(), absent_.lower_bound(size())));
   }
   [[nodiscard]] const Closure& closure() const { return closure_; }
+  [[nodiscard]] const Sown& sown() const { return sown_; }
   [[nodiscard]] bool takes_work(size_t place) const {
     return place == 0 || (!closure_.is_home && place != closure_.copy_place);
   }
@@ -113,6 +124,7 @@ class Roster {
   std::vector<net::Peer> joined_;
   std::set<size_t> absent_;
   Closure closure_;
+  Sown sown_;
 };
 
 }  // namespace lazuli::sched

@@ -6,6 +6,7 @@
 #include "graph/names/leaves.h"
 #include "machine/spill/bales.h"
 #include "policy/placement.h"
+#include "sched/local/thunks.h"
 
 namespace lazuli::sched {
 namespace {
@@ -50,6 +51,14 @@ void Ballast::on_list(uint32_t code, size_t length) {
   if (lists.is_steady != is_steady) lists.is_steady = is_steady;
 }
 
+bool Ballast::leads_to_others(Value thunk) const {
+  return recursions_.contains(thunk.header().low()) && reads_absent_data(thunk, kLongLook);
+}
+
+bool Ballast::is_free_to_go(Value spark, Value sibling) {
+  return weigh(spark, sibling, policy::kLightObjects) < policy::kLightObjects && !is_spread(spark, sibling);
+}
+
 bool Ballast::seldom_leaves(uint32_t code) const {
   const auto unplaced = unplaced_.find(code);
   return unplaced != unplaced_.end() && unplaced->second > policy::kSparksWatched;
@@ -67,7 +76,8 @@ void Ballast::on_spark(Value thunk) {
 
 bool Ballast::follows_data(uint32_t code) const {
   const auto placed = placements_.find(code);
-  return has_given_ || (placed != placements_.end() && placed->second >= policy::kPlacementsToJudge);
+  return has_given_ || has_sown_ ||
+         (placed != placements_.end() && placed->second >= policy::kPlacementsToJudge);
 }
 
 // Most such sparks are entered by their maker long before they could go, and weighing one stops every thread.
@@ -86,6 +96,8 @@ bool Ballast::holds(const SparkQueue::Group& group, Duration each, bool is_thief
       is_spilled(group))
     return true;
   if (!policy::kBallast) return false;
+  // A thief would get the top of a tree, and fetch the plots that lie here.
+  if (has_sown_ && leads_to_others(group.thunk())) return true;
   const bool follows = policy::kBallast.applies(follows_data(group.code()));
   if (holds_at_first(group.code()) && group.size() == 1 && now < group.made_at() + policy::kLeastBallastWait)
     return true;
@@ -95,7 +107,8 @@ bool Ballast::holds(const SparkQueue::Group& group, Duration each, bool is_thief
     const size_t objects = weigh(group.thunk(), group.sibling(), policy::kLightObjects);
     const bool is_lazy = is_lazy_tree(group, objects);
     const bool is_free =
-        objects < policy::kLightObjects || (!follows && !has_spilled_ && !is_spread(group) && !is_lazy);
+        objects < policy::kLightObjects ||
+        (!follows && !has_spilled_ && !is_spread(group.thunk(), group.sibling()) && !is_lazy);
     if (follows) is_free ? ++light_[group.code()] : light_[group.code()] = 0;
     weighing = {is_free ? 0ns : clock_.processor_time(), group.gone(), is_free ? 0 : objects, is_lazy, now};
   }
@@ -130,8 +143,8 @@ bool Ballast::is_spilled(const SparkQueue::Group& group) {
 }
 
 // The first spark of a walk is wanted before any of its kind has gone anywhere.
-bool Ballast::is_spread(const SparkQueue::Group& group) {
-  const std::span<const Value> inputs = inputs_.of(group.thunk(), group.sibling());
+bool Ballast::is_spread(Value spark, Value sibling) {
+  const std::span<const Value> inputs = inputs_.of(spark, sibling);
   pending_.assign(inputs.begin(), inputs.end());
   for (size_t next = 0; next < pending_.size(); ++next) {
     const Value value = pending_[next];
@@ -149,7 +162,9 @@ bool Ballast::is_spread(const SparkQueue::Group& group) {
 
 // It would move in packets, with a name for each thunk. Its first leaf speaks for the others.
 bool Ballast::is_lazy_tree(const SparkQueue::Group& group, size_t objects) {
-  if (objects < 2 * policy::kLightObjects || group.size() > 1 || is_listed(group.code())) return false;
+  if (objects < 2 * policy::kLightObjects) return false;
+  if (has_sown_) return true;
+  if (group.size() > 1 || is_listed(group.code())) return false;
   return std::ranges::any_of(inputs_.of(group.thunk(), {}), [](Value value) {
     for (size_t depth = 0; depth < policy::kLightObjects && value.is_evaluated(); ++depth) {
       const auto next = std::ranges::find_if_not(value.pointers(), graph::is_leaf, follow);

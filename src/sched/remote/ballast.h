@@ -31,6 +31,14 @@ class Ballast {
   void on_placed(Value thunk, bool is_arrival);
   // A spark of any code may now read a husk. See Note [Gifts].
   void on_given() { has_given_ = true; }
+  // Likewise a plot, and no result will take the place of its input. See Note [Sowing].
+  void on_sown() { has_sown_ = true; }
+  [[nodiscard]] bool has_sown() const { return has_sown_; }
+  void on_sent_from_maker(uint32_t code) { recursions_.insert(code); }
+  // Whether a spark that has come to its input seems about to make sparks for other nodes.
+  [[nodiscard]] bool leads_to_others(Value thunk) const;
+  // Whether it has next to no input of its own, here or elsewhere.
+  bool is_free_to_go(Value spark, Value sibling);
   void on_unplaced(uint32_t code) { ++unplaced_[code]; }
   // Whether so many in a row have stayed that evaluators need not ask.
   [[nodiscard]] bool seldom_leaves(uint32_t code) const;
@@ -79,7 +87,7 @@ class Ballast {
   };
 
   bool is_spilled(const SparkQueue::Group& group);
-  bool is_spread(const SparkQueue::Group& group);
+  bool is_spread(Value spark, Value sibling);
   bool is_lazy_tree(const SparkQueue::Group& group, size_t objects);
   size_t weigh(Value spark, Value sibling, size_t most_steps);
   static size_t slot_of(uint32_t code) { return Grains::Key{code}.hash() >> (64 - kListedBits); }
@@ -88,10 +96,12 @@ class Ballast {
   Clock& clock_;
   bool has_spilled_ = false;
   bool has_given_ = false;
-  absl::flat_hash_map<uint32_t, size_t> placements_;            // By code.
-  absl::flat_hash_map<uint64_t, Weighing> weighings_;           // By the group's number.
-  absl::flat_hash_map<uint32_t, int64_t> unplaced_;             // By code, in a row.
-  absl::flat_hash_map<uint32_t, size_t> light_;                 // Likewise.
+  bool has_sown_ = false;
+  absl::flat_hash_map<uint32_t, size_t> placements_;   // By code.
+  absl::flat_hash_set<uint32_t> recursions_;           // Codes whose sparks this node has made and placed.
+  absl::flat_hash_map<uint64_t, Weighing> weighings_;  // By the group's number.
+  absl::flat_hash_map<uint32_t, int64_t> unplaced_;    // By code, in a row.
+  absl::flat_hash_map<uint32_t, size_t> light_;        // Likewise.
   absl::flat_hash_set<std::pair<uint64_t, size_t>> unspilled_;  // A group's number, and how many have gone.
   std::atomic<int64_t> sparks_to_watch_ = 0;
   std::atomic<int64_t> lists_to_watch_ = 0;

@@ -17,11 +17,19 @@ void write_rank(wire::Rank& out, const Rank& rank) {
   out.mutable_steps()->Add(rank.steps.begin(), rank.steps.end());
   out.set_depth_words(rank.depth_words);
   out.set_weight(rank.weight.value());
+  out.set_plot_weight(rank.plot.weight);
+  out.set_plot_number(rank.plot.number);
 }
 
 Rank read_rank(const wire::Rank& rank) {
   if (static_cast<size_t>(rank.steps_size()) > Rank::kMaxSteps) throw Error("malformed rank: it is too long");
-  return {{rank.steps().begin(), rank.steps().end()}, rank.depth_words(), Weight::checked(rank.weight())};
+  constexpr float kMostPlots = 1e15F;
+  const bool has_plot = rank.plot_weight() > 1 / kMostPlots && rank.plot_weight() <= 1 &&
+                        rank.plot_number() >= 0 && rank.plot_number() < kMostPlots;
+  return {{rank.steps().begin(), rank.steps().end()},
+          rank.depth_words(),
+          Weight::checked(rank.weight()),
+          has_plot ? Plot{rank.plot_weight(), rank.plot_number()} : Plot{}};
 }
 
 }  // namespace
@@ -50,12 +58,19 @@ void Stealing::set_roster(const Roster& roster, const std::optional<net::Peer>& 
   const Roster::Closure before = roster_ ? roster_->closure() : Roster::Closure{};
   roster_ = roster;
   if (roster.closure() != before) follow_closure();
-  // In a large roster, no node may deal with all the others.
-  std::vector<net::Peer> sharers;
-  for (size_t other = 0; nodes_ <= Roster::kLarge && other < nodes_; ++other) {
-    if (roster.is_present(other) && roster.takes_work(other)) sharers.push_back(roster.at(other));
+  std::vector<net::Peer> takers;
+  for (size_t other = 0; other < nodes_; ++other) {
+    if (roster.is_present(other) && roster.takes_work(other)) takers.push_back(roster.at(other));
   }
-  scheduler_.shares().set_nodes(sharers, self_, scheduler_.evaluators());
+  // In a large roster, no node may deal with all the others.
+  scheduler_.shares().set_nodes(nodes_ <= Roster::kLarge ? takers : std::vector<net::Peer>(), self_,
+                                scheduler_.evaluators());
+  scheduler_.sowing().set_roster(roster, std::move(takers), self_);
+}
+
+void Stealing::set_width(const net::Peer& node, size_t width) {
+  scheduler_.shares().set_width(node, width);
+  scheduler_.sowing().set_declines(node, width == 0);
 }
 
 bool Stealing::takes_work(const net::Peer& peer) const {
@@ -114,7 +129,7 @@ void Stealing::on_message(const net::Peer& from, std::string_view bytes, Time no
     case wire::Steal::kWithdrawal:
       return forget_waiter(from);
     case wire::Steal::kDecline:
-      return scheduler_.shares().set_width(from, 0);
+      return set_width(from, 0);
     case wire::Steal::kStraggling:
       return on_straggling(from, message.straggling().share(), now);
     case wire::Steal::kRelief:
@@ -128,7 +143,7 @@ void Stealing::on_message(const net::Peer& from, std::string_view bytes, Time no
 void Stealing::on_peer_lost(const net::Peer& peer) {
   if (question_ && question_->victim == peer) question_->deadline = {};
   forget_waiter(peer);
-  scheduler_.shares().set_width(peer, 0);
+  set_width(peer, 0);
   bundles_.on_peer_lost(peer);
   lenders_.erase(peer);
   for (std::optional<net::Peer>* victim : {&hint_, &last_victim_, &stands_at_}) {
@@ -138,6 +153,7 @@ void Stealing::on_peer_lost(const net::Peer& peer) {
 
 void Stealing::on_data_received(size_t bytes, Time now) {
   quiet_from_ = now + policy::kQuietTime;
+  scheduler_.sowing().on_data_received(bytes);
   delay_reordering(policy::kReorderDelayPerByte * static_cast<int64_t>(bytes));
 }
 
@@ -320,7 +336,10 @@ void Stealing::on_grant(const net::Peer& from, const wire::Grant& grant, Time no
   if (count != batch.thunks.size()) throw Error("malformed grant: its ranks do not match its sparks");
   read_timing(grant.timing());
   batch.hops = grant.hops();
-  if (batch.hops > 0 || grant.has_input()) {
+  batch.is_sown = grant.is_sown() && std::ranges::all_of(batch.runs, [](const Batch::Run& run) {
+                    return run.rank.plot.weight > 0 && run.rank.weight.guess > 0;
+                  });
+  if ((batch.hops > 0 && !batch.is_sown) || grant.has_input()) {
     for (const Value thunk : batch.thunks) scheduler_.ballast().on_placed(thunk, /*is_arrival=*/true);
   }
   if (scheduler_.tasks().size() + scheduler_.sparks().size() == 0) lenders_.clear();
@@ -329,8 +348,8 @@ void Stealing::on_grant(const net::Peer& from, const wire::Grant& grant, Time no
   counters_.sparks_stolen += count;
   ++counters_.grants;
   refusals_ = 0;
-  if (batch.hops > 0 &&
-      (is_stopped_ || now < std::max(rests_until_, relieved_until_) || sparing_.is_presumed_slow())) {
+  if (batch.hops > 0 && (is_stopped_ || now < std::max(rests_until_, relieved_until_) ||
+                         sparing_.is_presumed_slow() || (batch.is_sown && scheduler_.is_full()))) {
     wire::Steal message;
     message.mutable_decline();
     send(from, message);
@@ -370,7 +389,7 @@ void Stealing::on_request(const net::Peer& from, const wire::Request& request, T
                           request.is_new(),
                           is_slow ? turns * share_ / request.slow_share() : 1,
                           read_vacancy(from, request.vacancy(), now)};
-  scheduler_.shares().set_width(from, is_slow ? 0 : evaluators);
+  set_width(from, is_slow ? 0 : evaluators);
   sparing_.set_round_trip(host_.estimate(from).round_trip);
   const Batch batch = spare(from, appetite, 1, now);
   const Occasion occasion = request.takes_bundles() ? Occasion::kRequestForBundles : Occasion::kRequest;
@@ -453,6 +472,7 @@ void Stealing::grant(const net::Peer& to, const Batch& batch, Occasion occasion,
   grant.set_is_own(batch.is_own);
   grant.set_hops(batch.hops);
   grant.set_has_input(batch.has_input);
+  grant.set_is_sown(batch.is_sown);
   grant.set_has_more(sparing_.has_spare(now));
   const bool is_fine = occasion == Occasion::kRequestForBundles &&
                        policy::kBundles.applies(batch.thunks.size() >= policy::kLeastBundle && mean &&
@@ -460,7 +480,7 @@ void Stealing::grant(const net::Peer& to, const Batch& batch, Occasion occasion,
   if (std::optional<wire::Bundle> bundle = is_fine ? bundles_.lend(batch.thunks, to) : std::nullopt) {
     *grant.mutable_bundle() = std::move(*bundle);
   } else {
-    grant.set_loans(heap_.lend(batch.thunks, to));
+    grant.set_loans(heap_.lend(batch.thunks, to, /*is_sown=*/batch.runs.front().rank.plot.weight > 0));
   }
   spdlog::trace(
       "grant at {:.6f} from {} to {}: {} sparks of code {} at depth {}, {} us each{}, {} bytes, {} left",

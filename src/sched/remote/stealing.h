@@ -116,6 +116,8 @@ class Stealing {
   using Kinds = google::protobuf::RepeatedPtrField<wire::Kind>;
 
   void follow_closure();
+  // As in Shares.
+  void set_width(const net::Peer& node, size_t width);
 
   // The thief.
   Time steal(Time now);

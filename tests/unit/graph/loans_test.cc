@@ -62,6 +62,18 @@ TEST(Loans, TheBorrowersDeathGivesBackTheRecipe) {
   EXPECT_EQ(heaps[0].graph.count_reruns(), 1);
 }
 
+TEST(Loans, ALostSparkComesBackWithTheThunkThatItTookAlong) {
+  constexpr Header kSeed = Header::make(Kind::Thunk, 0x2000'0040, 1);
+  Heaps heaps(2, 0, {kSpark, kSeed});
+  const heap::Handle seed = heaps[0].keep(heaps[0].make(kSeed, {Value::small_word(5)}));
+  const heap::Handle home = heaps[0].keep(heaps[0].spark(seed.get()));
+  heaps.lend(0, 1, home.get());
+  ASSERT_FALSE(is_thunk(seed.get()));
+  heaps.kill(1);
+  EXPECT_TRUE(is_thunk(seed.get()));
+  EXPECT_EQ(follow(home.get().pointer(0)), seed.get());
+}
+
 TEST(Loans, ASparkThatKeepsFailingAsLostIsLeftUntilItIsNeeded) {
   Heaps heaps(2);
   const heap::Handle home = heaps[0].keep(heaps[0].spark({}));

@@ -8,6 +8,7 @@
 
 #include "graph/codec/messages.h"
 #include "graph/names/varying.h"
+#include "policy/sowing.h"
 
 namespace lazuli::graph {
 namespace {
@@ -384,11 +385,15 @@ void Packer::put_unevaluated(Value value, Place place) {
   // What a spark reads directly is probably its own to build on. What lies in data may be anybody's.
   // But a lender holds a tree until its next major collection, and with it all that the spark has searched.
   // So one of a kind that it has not kept is copied. One that it keeps is lent, or no later walk would find
-  // it.
+  // it. A heap that keeps its trees still drops the parts that lay below a lost node.
   const auto is_searched_once = [&](uint32_t code) {
-    return copying_.costs.verdict(code).grows_cheap_tree && tables_.placeholders.has_dropped_loan(code);
+    const heap::Statistics& heap = tables_.heap.statistics();
+    return copying_.costs.verdict(code).grows_cheap_tree && tables_.placeholders.has_dropped_loan(code) &&
+           !policy::keeps_its_trees(heap.live_bytes, heap.promoted_bytes);
   };
-  const bool is_own = is_private && place.is_variable && !is_searched_once(tables_.code.of(header).number);
+  const bool is_own =
+      is_private &&
+      (plan_.is_sown || (place.is_variable && !is_searched_once(tables_.code.of(header).number)));
   if (is_thunk && !is_own && try_copy(value, header, entry, place)) return;
   // A loan's own thunks go even if its data is cut short.
   result_.has_feeds = result_.has_feeds || (is_private && place.is_feed);
@@ -459,7 +464,7 @@ bool Packer::try_recipe(Value tree, Entry entry, Place place) {
 
 // See Note [Branches].
 bool Packer::try_branch(Value variable, Value thunk) {
-  if (!lent_.contains(thunk.bits)) return false;
+  if (!lent_.contains(thunk.bits) || plan_.is_sown) return false;
   const std::optional<Branches::Name> name =
       copying_.branches.find(variable, tables_.code.of(thunk.header()));
   if (!name) return false;

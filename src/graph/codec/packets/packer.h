@@ -49,6 +49,7 @@ struct Plan {
   Roots roots = Roots::Values;
   uint32_t code = 0;  // Of the spark, for a result.
   bool lends = false;
+  bool is_sown = false;       // The sparks' own thunks grow a tree that is kept, so none is copied.
   bool copies_root = false;   // If it is a cheap thunk.
   bool takes_recipe = false;  // Of the root, if it is a tree.
   bool is_result = false;     // Of a spark, which nobody has asked to see more of.

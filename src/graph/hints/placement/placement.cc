@@ -5,6 +5,7 @@
 #include "graph/codec/packet.h"
 #include "graph/hints/placement/hands.h"
 #include "graph/hints/placement/whereabouts.h"
+#include "graph/names/leaves.h"
 #include "policy/inputs.h"
 #include "policy/placement.h"
 
@@ -35,6 +36,10 @@ PeerId Placement::place(Value spark, Value sibling, PeerId sender) {
       here_bytes += count(input, kUnknownBytes);
     }
   }
+  if (const PeerId maker = shares_.empty() ? maker_of_input() : kNoPeer; maker != kNoPeer) return maker;
+  // As for a shard that is paired with its number.
+  if (const std::optional<Value> seed = shares_.empty() ? lone_seed() : std::nullopt)
+    count(*seed, kUnknownBytes);
   here_bytes += weigh(policy::kHeadObjects);
   if (shares_.empty()) return kNoPeer;
   here_bytes += weigh(policy::kMostInputObjects);
@@ -50,6 +55,28 @@ bool Placement::would_wait(Value spark, Value sibling) {
     const Placeholder* record = tables_.placeholders.of(input);
     return record != nullptr ? record->is_lent() : !input.is_evaluated() && input.header().is_blackhole();
   });
+}
+
+std::optional<Value> Placement::lone_seed() const {
+  if (pending_.size() != 1) return std::nullopt;
+  const std::span<const Value> fields = pending_.front().pointers();
+  if (fields.size() > policy::kMaxVariables) return std::nullopt;
+  std::optional<Value> seed;
+  for (const Value field : fields) {
+    if (is_leaf(follow(field))) continue;
+    const Placeholder* record = tables_.placeholders.of(follow(field));
+    if (seed || record == nullptr || record->role != Placeholder::Role::Loan) return std::nullopt;
+    seed = follow(field);
+  }
+  return seed;
+}
+
+// Its parts lie on many nodes, but a walk goes on into one of them without a spark, as its maker did.
+PeerId Placement::maker_of_input() const {
+  const Entry entry = has_sown_ && pending_.size() == 1 ? tables_.directory.find(pending_.front()) : kNoEntry;
+  if (entry == kNoEntry || !tables_.directory.has(entry, Flag::Partial)) return kNoPeer;
+  const PeerId maker = tables_.directory.address(entry).origin;
+  return may_follow(maker, /*is_lent=*/false) && !tables_.links.is_suspected(maker) ? maker : kNoPeer;
 }
 
 // A thief keeps what it was given, since the lender has weighed that. And no spark goes straight back.

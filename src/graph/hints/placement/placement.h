@@ -14,6 +14,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <optional>
 #include <tuple>
 #include <vector>
 
@@ -30,6 +31,8 @@ class Placement {
   // Gives kNoPeer if the spark may as well run here. `sibling` is another spark of its list, or an immediate.
   // `sender` has just sent the spark here for its data, or is kNoPeer.
   PeerId place(Value spark, Value sibling, PeerId sender);
+  // This node lends plots. See Note [Sowing].
+  void on_sown() { has_sown_ = true; }
   // Whether one of its inputs is being evaluated, here or by a borrower.
   bool would_wait(Value spark, Value sibling);
 
@@ -47,6 +50,10 @@ class Placement {
     bool is_shared = false;
   };
 
+  // The thunk that this node has lent, if the only input here has nothing else of any size.
+  [[nodiscard]] std::optional<Value> lone_seed() const;
+  // The node that has the rest, if the only input here is the top of a sown spark's result. Or kNoPeer.
+  [[nodiscard]] PeerId maker_of_input() const;
   [[nodiscard]] bool may_follow(PeerId home, bool is_lent) const;
   // Returns the bytes that are here. A placeholder of no known size weighs `unknown_bytes`.
   size_t count(Value remote, size_t unknown_bytes);
@@ -60,6 +67,7 @@ class Placement {
   Tables& tables_;
   Regions& regions_;
   Inputs inputs_{tables_.heap};
+  bool has_sown_ = false;
   // Of the spark in hand.
   bool is_borrowed_ = false;
   PeerId sender_ = kNoPeer;
