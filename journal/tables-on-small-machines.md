@@ -27,7 +27,7 @@ A run that first compiles the program takes 1.4 s more.
 | The maker | Not it. Its loans reach 97% of the owners within 55 ms, and it begins a round 20 to 100 ms after the last answer |
 | Handshakes, and joining | A level on new nodes has a tail of 0.2 to 0.5 s, in which they also load code and fetch their shards. That is about 1 s in all |
 | Small letters between all pairs | A level of 256 shards is over for half of the nodes in 0.1 s. Two hops could save only a part of that |
-| Heartbeats | While it waited, a machine had 3,000 packets a second each way, and was 12% busy. Without them it is 7 to 8% |
+| Heartbeats | While it waited, a machine had 3,000 segments a second each way, with its tunnels' own, and was 12% busy. Without them it is 7 to 8% |
 | Bytes | **The large levels are bound by processors.** Outside the workers, a machine spends about 5.4 core-seconds on 215 MB each way, or 12 ns a byte. A node's own share is about 2, going by [one machine](a-level-against-mpi.md) |
 | The slowest machines | **Over half of a round** passes between the median node's end and the last one's |
 
@@ -44,7 +44,7 @@ With its workers' 2.6 core-seconds, the median machine needs 4 s. That, and not 
 | Bulk messages are dialled 16 at a time | Every pair dialled twice, and all at once | Not measured alone |
 | A target waits 5 ms more for each sender before it inquires | An inquiry goes to every node, from every node | None was made in these runs, before or after |
 | A needed shard takes turns only after 2 s, not 0.1 s | All of a slow node's sources had begun before any helper came | In the simulator, with a node of a third of the speed: 8 sources shared for none, and 36 s for 42. On machines, 44 were shared among 100, for 18 to 30 among 200 |
-| Beyond 16 nodes, none gets more than its threads' share | Two nodes that had been quick by chance got 11 shards for 5 | They were the last of the last level, 0.46 s after 97% of the others |
+| Beyond 16 nodes, none gets more than its threads' share | Two nodes that had been quick by chance got 11 shards for 5 | They were the third and the fifth last of 200 in the last level. I first took them for the last two, so the rule would have saved that run nothing |
 
 | Seconds of running | Machines | Depth | Runs |
 | --- | --- | --- | --- |
