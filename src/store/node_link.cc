@@ -395,14 +395,32 @@ std::shared_ptr<void> NodeLink::Impl::begin_wait(const Hash& job) {
           [entry = fetching_.emplace(job, executor_.now())](Impl* link) { link->fetching_.erase(entry); }};
 }
 
+Task<Reply> NodeLink::Impl::read_chunk(Request request) {
+  while (chunk_callers_.size() < caller_.replicas().size()) {
+    ReplicaCaller& caller = chunk_callers_.emplace_back(0, ReplicaCaller(rpc_, caller_.replicas())).second;
+    caller.prefer(rpc_.transport().self().incarnation.low % kReplicas + chunk_callers_.size());
+  }
+  auto& [calls, caller] =
+      *std::ranges::min_element(chunk_callers_, {}, [](const auto& one) { return one.first; });
+  ++calls;
+  try {
+    Reply reply = co_await caller.call(std::move(request), ReplicaCaller::kForever);
+    --calls;
+    co_return reply;
+  } catch (const StoreError&) {
+    --calls;
+    throw;
+  }
+}
+
 Task<> NodeLink::Impl::fetch(Hash job, Request request,
                              std::function<void(std::optional<std::vector<std::string>>)> done) {
   std::optional<std::vector<std::string>> data;
   std::shared_ptr<void> wait = begin_wait(job);
   try {
-    Reply reply =
-        co_await (request.has_get_blocks() ? caller_.call_any(std::move(request))
-                                           : caller_.call(std::move(request), ReplicaCaller::kForever));
+    Reply reply = co_await (request.has_get_blocks() ? caller_.call_any(std::move(request))
+                            : request.has_data()     ? read_chunk(std::move(request))
+                                                 : caller_.call(std::move(request), ReplicaCaller::kForever));
     data.emplace(std::make_move_iterator(reply.mutable_data()->begin()),
                  std::make_move_iterator(reply.mutable_data()->end()));
   } catch (const StoreError& error) {

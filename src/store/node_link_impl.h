@@ -1,6 +1,7 @@
 // The inside of NodeLink, for node_link.cc and node_link_batch.cc.
 #pragma once
 
+#include <list>
 #include <map>
 #include <memory>
 #include <set>
@@ -120,6 +121,8 @@ class NodeLink::Impl {
   Task<> store_remains(const Hash& job, const Root& root, Attempt remains);
   [[nodiscard]] bool is_awaited(const Hash& job) const;
   std::shared_ptr<void> begin_wait(const Hash& job);
+  // Of the replica that has the fewest of them under way, so that a file comes over all their links.
+  Task<Reply> read_chunk(Request request);
   Task<> fetch(Hash job, Request request, std::function<void(std::optional<std::vector<std::string>>)> done);
 
   // In node_link_batch.cc.
@@ -147,6 +150,7 @@ class NodeLink::Impl {
   Executor executor_;
   Rpc rpc_;
   ReplicaCaller caller_;
+  std::list<std::pair<size_t, ReplicaCaller>> chunk_callers_;  // With the calls that each has under way.
   Membership membership_;
   std::map<Hash, RootPointer> roots_;
   std::map<Hash, RootPointer> ended_;   // Until their remains are stored.

@@ -1,6 +1,8 @@
 // See Note [Spreading stored data] and Note [Copies of stored data].
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "simulation/repairs_only.h"
 #include "simulation/stored_site.h"
 
@@ -60,6 +62,20 @@ TEST_F(DataFetch, EachNodeGetsEachChunkOnceAndTheStoreSendsItOnce) {
   EXPECT_LT(site_.counter("max_data_bytes_sent"), 3 * kBothBytes);
   EXPECT_EQ(site_.counter("mapped_bytes"), kNodes * kBothBytes);
   EXPECT_EQ(site_.counter("repairs"), 0);
+}
+
+TEST_F(DataFetch, TheRootReadsFromAllReplicasAndOutlivesOne) {
+  std::set<net::Address> senders;
+  site_.network().set_tap([&](const net::Address& to, net::Message& message) {
+    if (message.channel == net::Channel::kStore && message.bytes.size() >= size_t{1} << 20 &&
+        std::ranges::count(site_.replicas(), to) == 0)
+      senders.insert(message.from.address);
+  });
+  site_.run_until_answered(kNever, [&] { return senders.size() == site_.replicas().size(); });
+  site_.network().set_tap(nullptr);
+  ASSERT_EQ(senders.size(), site_.replicas().size());
+  site_.network().power_off(site_.replicas().back());
+  finish_without_more_from_store();
 }
 
 TEST_F(DataFetch, NodesPassChunksOnBeforeTheRootHasItsFirstFile) {

@@ -35,7 +35,6 @@ def read_stored_file(fleet, sparks):
     return job
 
 
-@known_bug("a snapshot holds each node's copy of a stored file, and not only its name")
 @on_fleets(**OFTEN)
 def test_a_snapshot_does_not_hold_a_stored_file(fleet):
     with setting_up():
