@@ -127,6 +127,7 @@ These cited commits are no longer in the repository: 070e5a6b, 09292ce0, 0add28a
 | [Shares](shares.md) | Shares, the critical path of programs that share data, and what each hint is worth |
 | [Tables near the hardware](tables-near-the-hardware.md) | Packed states, mail that is posted again, and uneven shares |
 | [Blobs](blobs.md), [annexes](annexes.md) | A snapshot whose time follows what is new, and a part that fits no node |
+| [Dealing rows](dealing-rows.md) | One batch on each node, refilled from a replica's memory |
 | [Sweeps](sweeps.md), [priorities](priorities.md) | Rows as jobs without records, and an order within a user's share |
 | [Pipelines](pipelines.md), [progress](progress.md) | A fed job owns a copy of its source's bytes; sparks carry weights, and nodes add up what is left |
 | [Late roots](late-roots.md) | A node that is slow to answer is passed over |

@@ -1,6 +1,6 @@
 # Sweeps
 
-**Status:** in use. The manual has the present details.
+**Status:** in use, but [dealing rows](dealing-rows.md) has replaced its carriers and followers. The manual has the present details.
 
 ## The problem
 

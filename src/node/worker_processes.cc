@@ -13,7 +13,7 @@
 namespace lazuli::node {
 namespace {
 
-// Long enough for the store to save one batch and order the next.
+// Long enough for the store to deal more rows, or to order the next batch.
 constexpr Duration kLongestIdleness = 200ms;
 
 // Stands in for a worker for which the system had no room.

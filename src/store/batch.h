@@ -3,7 +3,7 @@
 // sweep's short rows in a *batch*, which has a *lane* for each row that it runs at once. The replica that has
 // ordered it is its *dealer*. It deals rows from memory whenever the node asks, and the node keeps a reserve
 // that lasts it about one *period*. It saves its outcomes in one write a period. The period grows with the
-// cluster, so a replica gets about as many requests a second from 1,000 nodes as from 250.
+// cluster, so a replica gets about as many requests a second from 600 nodes as from 125.
 //
 //              dealt             a lane is free            it ends             the period ends
 //     free ------------> reserve --------------> running -----------> unsaved -----------------> saved
@@ -41,13 +41,13 @@ inline constexpr uint64_t kLastAttemptInBatch = kReplicas;
 inline uint64_t attempt_in_batch(size_t dealer) { return dealer == 0 ? kReplicas : dealer; }
 
 inline Duration batch_period(size_t nodes) {
-  return std::max<Duration>(1s, 4ms * static_cast<int64_t>(nodes));
+  return std::clamp<Duration>(8ms * static_cast<int64_t>(nodes), 1s, 5s);
 }
 
-// Rows that outlast it become jobs, at about a hundred a second at most. The loss of a node loses no more of
+// Rows that outlast it become jobs, at about fifty a second at most. The loss of a node loses no more of
 // a row's work than this.
 inline Duration batch_patience(size_t threads) {
-  return std::clamp<Duration>(10ms * static_cast<int64_t>(threads), 2s, 30s);
+  return std::clamp<Duration>(20ms * static_cast<int64_t>(threads), 2s, 3min);
 }
 
 // A million rows would otherwise keep a gigabyte of counters. The queue and `usage` read those that stay.

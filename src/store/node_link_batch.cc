@@ -68,7 +68,7 @@ Time NodeLink::Impl::serve(const BatchPointer& batch) {
   const size_t lanes_before = batch->lanes;
   RowReserve& reserve = batch->reserve;
   while (!batch->running.empty() && batch->running.front()->started + patience <= now)
-    part_with(*batch, batch->running.front());
+    part_with_oldest(*batch);
   const auto goes_on = [&] { return !batch->is_closed && !leaving_ && batch->lanes > 0; };
   while (goes_on() && batch->idle_lanes() > 0 && !reserve.entries().empty() && !batch->fills(1))
     start_row(batch);
@@ -109,8 +109,9 @@ void NodeLink::Impl::start_row(const BatchPointer& batch) {
 }
 
 // The row goes on as an ordinary job, if it still runs, and takes its lane along.
-void NodeLink::Impl::part_with(Batch& batch, RootPointer root) {
-  std::erase(batch.running, root);
+void NodeLink::Impl::part_with_oldest(Batch& batch) {
+  const RootPointer root = batch.running.front();
+  batch.running.erase(batch.running.begin());
   batch.begun.erase(number_of(root->order));
   --batch.lanes;
   root->batch.reset();
@@ -120,7 +121,7 @@ void NodeLink::Impl::part_with(Batch& batch, RootPointer root) {
 
 void NodeLink::Impl::close(Batch& batch) {
   if (std::exchange(batch.is_closed, true)) return;
-  while (!batch.running.empty()) part_with(batch, batch.running.front());
+  while (!batch.running.empty()) part_with_oldest(batch);
   batch.reports_at = executor_.now();
   batch.resting.set(true);
 }

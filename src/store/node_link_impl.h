@@ -129,7 +129,7 @@ class NodeLink::Impl {
   Task<> run_batch(net::Peer dealer, BatchOrder order);
   Time serve(const BatchPointer& batch);
   void start_row(const BatchPointer& batch);
-  void part_with(Batch& batch, RootPointer root);
+  void part_with_oldest(Batch& batch);
   void close(Batch& batch);
   void close_batch_of(const Root& root);
   void report(Batch& batch, bool tells_dealer);

@@ -14,7 +14,9 @@ namespace {
 
 class SweepChaos {
  public:
-  explicit SweepChaos(uint64_t seed) : world_(seed), nemesis_(world_) {}
+  explicit SweepChaos(uint64_t seed, size_t node_threads = 1) : world_(seed), nemesis_(world_) {
+    world_.log.node_threads = node_threads;
+  }
 
   // Returns how many rows were seen to be saved while the faults lasted.
   size_t run() {
@@ -211,6 +213,15 @@ TEST(Chaos, ThePromisesHoldForSweeps) {
   for (const uint64_t seed : chaos_seeds(12)) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     EXPECT_NO_THROW(seen += SweepChaos(seed).run());
+  }
+  EXPECT_GT(seen, 0);
+}
+
+TEST(Chaos, ThePromisesHoldForSweepsInSeveralLanes) {
+  size_t seen = 0;
+  for (const uint64_t seed : chaos_seeds(6)) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    EXPECT_NO_THROW(seen += SweepChaos(seed, 4).run());
   }
   EXPECT_GT(seen, 0);
 }
