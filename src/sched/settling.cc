@@ -136,8 +136,7 @@ void Scheduler::read_notes(Notes::Page& page, Time now) {
     }
     // It has not been lent yet, even if it is to leave.
     const Value sibling = (&spark == &page.made.front() ? page.made.back() : page.made.front()).thunk;
-    if (stays(spark.rank, spark.thunk, sibling) && ballast_.has_sown() &&
-        ballast_.leads_to_others(spark.thunk))
+    if (stays(spark.rank, spark.thunk, sibling) && ballast_.leads_to_others(spark.thunk))
       unfold(spark.rank, spark.thunk, now);
   }
   page.made.clear();

@@ -52,7 +52,7 @@ void Ballast::on_list(uint32_t code, size_t length) {
 }
 
 bool Ballast::leads_to_others(Value thunk) const {
-  return recursions_.contains(thunk.header().low()) && reads_absent_data(thunk, kLongLook);
+  return has_sown_ && recursions_.contains(thunk.header().low()) && reads_absent_data(thunk, kLongLook);
 }
 
 bool Ballast::is_free_to_go(Value spark, Value sibling) {
@@ -97,7 +97,7 @@ bool Ballast::holds(const SparkQueue::Group& group, Duration each, bool is_thief
     return true;
   if (!policy::kBallast) return false;
   // A thief would get the top of a tree, and fetch the plots that lie here.
-  if (has_sown_ && leads_to_others(group.thunk())) return true;
+  if (leads_to_others(group.thunk())) return true;
   const bool follows = policy::kBallast.applies(follows_data(group.code()));
   if (holds_at_first(group.code()) && group.size() == 1 && now < group.made_at() + policy::kLeastBallastWait)
     return true;
