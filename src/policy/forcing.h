@@ -32,6 +32,10 @@ inline constexpr Duration kUnitTime = 125ns;
 inline constexpr int64_t kUnitsPerThunk = 32;
 inline constexpr int64_t kUnitsPerHeldObject = 8;
 inline constexpr int64_t kMostHeldObjects = 256 << 10;
+constexpr int64_t credit_units(int64_t held_objects) {
+  return kUnitsPerThunk + held_objects * kUnitsPerHeldObject;
+}
+constexpr Duration credit_time(int64_t held_objects) { return credit_units(held_objects) * kUnitTime; }
 // What a task begins with, and what it may save from one thunk for the next.
 inline constexpr int64_t kFirstObjects = 1024;
 inline constexpr Duration kFirstTime = 2ms;

@@ -18,6 +18,7 @@ enum class Mark : uint64_t {
   Forced = uint64_t{1} << 52,    // Likewise, to be forced. See Note [Forcing].
   Piece = uint64_t{1} << 53,     // It has stood for a piece of a region. See Origins.
   Loose = uint64_t{1} << 54,     // A seal has been declined for what lies below it.
+  Held = uint64_t{1} << 55,      // It has earned credit for a thunk that was being forced.
 };
 
 // Not for immediates. The constant data of blocks is read-only.

@@ -154,6 +154,10 @@ class Region {
   // Takes the next `bytes` of a run of pieces, and returns their range once the run is whole. Only a run of
   // one long piece comes in parts. Throws Error if they are no pieces, or not its own.
   PieceRange add(uint32_t first, uint64_t total_bytes, uint64_t offset_bytes, std::string_view bytes);
+  // What has come of that piece, if it is on its way in parts. Its capacity is the whole.
+  [[nodiscard]] const PieceBlock* arriving(uint32_t piece) const {
+    return unfinished_ && unfinished_piece_ == piece ? &*unfinished_ : nullptr;
+  }
   void drop_bytes();
 
   // Starts at the piece's prefix. Null unless it is here.

@@ -72,7 +72,8 @@ void remove_variables(Variables& variables, const Variables& others) {
   variables.erase(std::ranges::remove_if(variables, is_other).begin(), variables.end());
 }
 
-int64_t count_held(const Variables& variables, int64_t most_objects, std::vector<Value>& scratch) {
+int64_t count_held(const Variables& variables, int64_t most_objects, std::vector<Value>& scratch,
+                   bool marks) {
   scratch.assign(variables.begin(), variables.end());
   int64_t objects = 0;
   while (!scratch.empty() && objects < most_objects) {
@@ -81,7 +82,11 @@ int64_t count_held(const Variables& variables, int64_t most_objects, std::vector
     if (object.is_immediate()) continue;
     ++objects;
     const Header header = object.header();
-    if (object.is_evaluated() && (header.kind() != Kind::Constructor || !is_unwalked(object))) continue;
+    if (object.is_evaluated()) {
+      if (header.kind() != Kind::Constructor || !is_unwalked(object) || has_mark(header, Mark::Held))
+        continue;
+      if (marks) add_hint(object, Mark::Held);
+    }
     if (const std::optional<Snapshot> fields = Snapshot::of(object, header))
       scratch.insert(scratch.end(), fields->pointers().rbegin(), fields->pointers().rend());
   }
@@ -184,13 +189,14 @@ void Forcer::begin_thunk(Value thunk, Header header) {
   remove_variables(own, chore_->shared_variables);
   last_variables_ = variables;
   const int64_t held =
-      count_held(own, std::min(policy::kMostHeldObjects, chore_->holdable_objects - held_objects_), held_);
+      count_held(own, std::min(policy::kMostHeldObjects, chore_->holdable_objects - held_objects_), held_,
+                 /*marks=*/true);
   held_objects_ += held;
   steps_left_ -= held;
-  const int64_t units = policy::kUnitsPerThunk + held * policy::kUnitsPerHeldObject;
+  const int64_t units = policy::credit_units(held);
   objects_left_ = std::min(objects_left_, policy::kMostSavedObjects) + units;
-  most_time_ = policy::kMostSavedTime + units * policy::kUnitTime;
-  time_left_ += units * policy::kUnitTime;
+  most_time_ = policy::kMostSavedTime + policy::credit_time(held);
+  time_left_ += policy::credit_time(held);
 }
 
 void Forcer::count_allocation() {

@@ -39,8 +39,9 @@ using Variables = absl::InlinedVector<Value, 8>;
 // None if the thunk has been entered since it had that header.
 Variables variables_of(Value thunk, Header header);
 void remove_variables(Variables& variables, const Variables& others);
-// The objects that they reach through constructors and thunks. One that is met twice counts twice.
-int64_t count_held(const Variables& variables, int64_t most_objects, std::vector<Value>& scratch);
+// The objects that they reach through constructors and thunks. It stops at those that an earlier call has
+// marked.
+int64_t count_held(const Variables& variables, int64_t most_objects, std::vector<Value>& scratch, bool marks);
 
 // One value that is being forced. The evaluators change only what is atomic or under the mutex.
 struct Chore {

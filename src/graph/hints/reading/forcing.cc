@@ -112,22 +112,26 @@ Forcing::Ticket Forcing::force(std::span<const Value> roots, Use use, uint64_t k
 Forcing::Verdict Forcing::judge(const ForcingProbe& probe) {
   if (probe.has_table) return Verdict::kLeftLazy;
   const size_t thunks = probe.thunks.size();
-  const bool holds_much = thunks >= policy::kLeastProbedThunks / 2 && probe.holds_much();
-  const bool is_lazy = probe.is_loose || holds_much ||
+  const int64_t held_objects = thunks >= policy::kLeastProbedThunks / 2 ? probe.held_objects() : 0;
+  const bool is_lazy = probe.is_loose || held_objects >= policy::kLeastHeldObjects ||
                        thunks >= (probe.is_large ? policy::kLeastProbedThunks : policy::kManyProbedThunks);
   if (!is_lazy && !(policy::kForcing.is_forced() && thunks > 0))
     return probe.has_met_walk && !open_.empty() ? Verdict::kUnderWay : Verdict::kStrict;
   const size_t promising =
-      std::ranges::count_if(probe.thunks, [&](Value thunk) { return is_promising(thunk, holds_much); });
+      std::ranges::count_if(probe.thunks, [&](Value thunk) { return is_promising(thunk, held_objects); });
   return policy::kForcing.applies(4 * promising >= 3 * thunks) ? Verdict::kWorthIt : Verdict::kLeftLazy;
 }
 
-bool Forcing::is_promising(Value thunk, bool holds_much) {
+bool Forcing::is_promising(Value thunk, int64_t held_objects) {
   constexpr uint64_t kChancesPerMiss = 1024;
   const Header header = thunk.header();
   if (!may_be_forced(thunk, header, tables_)) return false;
   const uint32_t code = tables_.code.of(header).number;
-  if (!holds_much && copying_.costs.verdict(code).grows_tree) return false;
+  const Samples& samples = copying_.costs.samples(code);
+  const bool is_dear = 2 * samples.over.front() > samples.runs &&
+                       samples.cost / samples.runs > 2 * policy::credit_time(held_objects);
+  if (held_objects < policy::kLeastHeldObjects && (is_dear || copying_.costs.verdict(code).grows_tree))
+    return false;
   const auto found = records_.find(code);
   return found == records_.end() || ++found->second.chances > kChancesPerMiss << 2 * found->second.failures;
 }

@@ -90,7 +90,7 @@ class Forcing final : public Component, private heap::Roots {
   [[nodiscard]] bool may_begin();
   Ticket force(std::span<const Value> roots, Use use, uint64_t kind);
   Verdict judge(const ForcingProbe& probe);
-  bool is_promising(Value thunk, bool holds_much);
+  bool is_promising(Value thunk, int64_t held_objects);
   // Returns whether it has ended.
   bool advance(Open& open, Duration gap);
   void give_up(Open& open);

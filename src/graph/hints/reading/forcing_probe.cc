@@ -66,12 +66,12 @@ Variables ForcingProbe::shared_variables() const {
   return shared;
 }
 
-bool ForcingProbe::holds_much() const {
-  if (thunks.empty()) return false;
+int64_t ForcingProbe::held_objects() const {
+  if (thunks.empty()) return 0;
   Variables own = variables_of(middle(), middle().header());
   remove_variables(own, shared_variables());
   std::vector<Value> scratch;
-  return count_held(own, policy::kLeastHeldObjects, scratch) == policy::kLeastHeldObjects;
+  return count_held(own, policy::kLeastHeldObjects, scratch, /*marks=*/false);
 }
 
 }  // namespace lazuli::graph

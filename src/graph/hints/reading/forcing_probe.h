@@ -16,8 +16,8 @@ struct ForcingProbe {
 
   // Those that two thunks of one code have in common.
   [[nodiscard]] Variables shared_variables() const;
-  // Whether such a thunk holds much of its own.
-  [[nodiscard]] bool holds_much() const;
+  // What such a thunk holds of its own, up to policy::kLeastHeldObjects.
+  [[nodiscard]] int64_t held_objects() const;
 
   std::vector<Value> thunks;  // Each once.
   bool is_large = false;      // The sample is not all of it.

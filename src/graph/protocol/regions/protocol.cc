@@ -84,15 +84,25 @@ void RegionPost::send(PeerId to, Boxes& boxes, bool sends_bulk) {
     if (out.size() == 0 || (priority == net::Priority::kBulk && !sends_bulk)) continue;
     std::string message = out.take();
     if (message.size() >= kLeastCompressedBytes && is_worth_compressing(host_.estimate(links_.peer(to))))
-      message =
-          message.substr(0, kHeadBytes - 1) + compress(std::string_view(message).substr(kHeadBytes), true);
+      message = compressed(std::move(message));
     links_.send_whole(to, std::move(message), priority);
   }
+}
+
+std::string RegionPost::compressed(std::string message) {
+  if (message != last_plain_) {
+    last_plain_ = std::move(message);
+    last_compressed_ = last_plain_.substr(0, kHeadBytes - 1) +
+                       compress(std::string_view(last_plain_).substr(kHeadBytes), true);
+  }
+  return last_compressed_;
 }
 
 void RegionPost::flush() {
   for (auto& [to, boxes] : boxes_) send(to, boxes, true);
   boxes_.clear();
+  std::string().swap(last_plain_);
+  std::string().swap(last_compressed_);
 }
 
 }  // namespace lazuli::graph

@@ -14,6 +14,7 @@
 
 #include <cstdint>
 #include <map>
+#include <string>
 #include <string_view>
 
 #include "base/bytes.h"
@@ -63,11 +64,15 @@ class RegionPost {
   };
 
   void send(PeerId to, Boxes& boxes, bool sends_bulk);
+  std::string compressed(std::string message);
 
   Links& links_;
   Host& host_;
   size_t message_bytes_;
   std::map<PeerId, Boxes> boxes_;
+  // The next reader often gets the same message.
+  std::string last_plain_;
+  std::string last_compressed_;
 };
 
 }  // namespace lazuli::graph

@@ -24,6 +24,19 @@ std::string_view view_of(const char8_t* piece) {
   return {reinterpret_cast<const char*>(piece), sizeof(piece::Prefix) + piece::prefix_at(piece).length};
 }
 
+bool is_one_piece(Region& region) {
+  if (region.is_known()) return region.manifest().pieces == 1;
+  const Value root = region.object(piece::kRoot);
+  return !root.is_immediate() && root.kind() == Kind::Bytes;
+}
+
+void write_pieces(ByteWriter& out, uint32_t first, size_t total_bytes, size_t offset_bytes,
+                  std::string_view bytes) {
+  if (bytes.size() > 2 * kUrgentBytes) out.reserve(out.size() + bytes.size() + kSpareBytes);
+  for (const uint64_t number : {uint64_t{first}, total_bytes, offset_bytes}) out.varint(number);
+  out.sized(bytes);
+}
+
 std::vector<PieceRange> ranges_for(const Region& region, const Opening& opening, size_t piece_bytes) {
   const Manifest& manifest = region.manifest();
   if (manifest.bytes <= kPiecesPerWhole * piece_bytes * (region.is_input ? kInputsPerWhole : 1))
@@ -64,8 +77,7 @@ void RegionServer::on_open(ByteReader& in, PeerId from, Address address) {
   regions_.note_opened(*region);
   if (const PeerId relay = opening.is_direct ? kNoPeer : relay_for(*region, from); relay != kNoPeer)
     return tables_.links.write_peer(post_.add(from, RegionStep::Redirect, address), relay, from);
-  Request request{from, {tables_.heap, region->card}, opening, {}, opening.is_awaited};
-  if (!answer(request)) requests_.push_back(std::move(request));
+  add({from, {tables_.heap, region->card}, opening, {}, opening.is_awaited});
 }
 
 void RegionServer::on_ask(ByteReader& in, PeerId from, Address address) {
@@ -75,8 +87,11 @@ void RegionServer::on_ask(ByteReader& in, PeerId from, Address address) {
   if (region == nullptr) return;
   if (!region->is_known() || range.end > region->manifest().pieces)
     return static_cast<void>(post_.add(from, RegionStep::Missing, address));
-  Request request{from, {tables_.heap, region->card}, std::nullopt, {range}, is_awaited};
-  if (!answer(request)) requests_.push_back(std::move(request));
+  add({from, {tables_.heap, region->card}, std::nullopt, {{range}}, is_awaited});
+}
+
+void RegionServer::add(Request request) {
+  if (take_turn(request) != Turn::kAnswered) requests_.push_back(std::move(request));
 }
 
 // The readers of columns want different bytes.
@@ -88,8 +103,11 @@ PeerId RegionServer::relay_for(Region& region, PeerId reader) {
   readers.push_back(reader);
   const auto bytes =
       static_cast<double>(region.is_known() ? region.manifest().bytes : region.label.estimate_bytes);
-  const double link_bytes =
-      tables_.host.estimate(tables_.links.peer(reader)).bytes_per_second * seconds(kLongSending);
+  // A relay delays one piece by little more than a round trip. Others may be asked for again and again.
+  const net::LinkEstimate link = tables_.host.estimate(tables_.links.peer(reader));
+  const Duration long_time =
+      is_one_piece(region) ? std::min(kLongSending, 1ms + link.round_trip) : kLongSending;
+  const double link_bytes = link.bytes_per_second * seconds(long_time);
   const size_t fan_out = bytes > link_bytes ? kLargeFanOut : kFanOut;
   if (readers.size() <= fan_out) return kNoPeer;
   const PeerId relay = readers[(readers.size() - 1) / fan_out - 1];
@@ -98,10 +116,19 @@ PeerId RegionServer::relay_for(Region& region, PeerId reader) {
 
 void RegionServer::on_peer_lost(PeerId peer) {
   std::erase_if(requests_, [&](const Request& request) { return request.peer == peer; });
+  absl::erase_if(midway_, [&](const auto& midway) { return midway.first == peer; });
 }
 
 void RegionServer::answer() {
-  std::erase_if(requests_, [&](Request& request) { return answer(request); });
+  for (bool has_more = true; std::exchange(has_more, false);) {
+    const size_t midway = midway_.size();
+    std::erase_if(requests_, [&](Request& request) {
+      const Turn turn = take_turn(request);
+      has_more = has_more || turn == Turn::kHasMore;
+      return turn == Turn::kAnswered;
+    });
+    has_more = has_more || midway_.size() < midway;
+  }
 }
 
 bool RegionServer::is_awaited(const Region& region) const {
@@ -109,25 +136,34 @@ bool RegionServer::is_awaited(const Region& region) const {
                              [&](const Request& request) { return request.card.get() == region.card; });
 }
 
-bool RegionServer::answer(Request& request) {
+RegionServer::Turn RegionServer::take_turn(Request& request) {
   Region& region = Card::region(request.card.get());
   if (region.is_cut_off) {
     post_.add(request.peer, RegionStep::Missing, region.label.address);
-    return true;
+    midway_.erase({request.peer, &region});
+    return Turn::kAnswered;
   }
   if (request.opening && region.state() == Region::State::Named)
     region.is_own() ? seals_.add(region, request.is_awaited) : buyer_.open(region, *request.opening, 0);
-  if (!region.is_known()) return false;
+  if (!region.is_known()) return Turn::kWaits;
   if (const std::optional<Opening> opening = std::exchange(request.opening, std::nullopt)) {
-    request.ranges = ranges_for(region, *opening, regions_.sizes().piece_bytes);
-    send_manifest(request.peer, region, request.ranges);
+    const std::vector<PieceRange> ranges = ranges_for(region, *opening, regions_.sizes().piece_bytes);
+    send_manifest(request.peer, region, ranges);
+    for (const PieceRange range : ranges) request.ranges.push_back({range});
   }
-  for (PieceRange& range : request.ranges) {
-    send_pieces(request, region, range);
-    if (range.size() > 0) buyer_.ask(region, range, request.is_awaited);
+  const size_t message_bytes = regions_.sizes().message_bytes;
+  size_t bytes = 0;
+  for (Range& range : request.ranges) {
+    while (range.pieces.size() > 0 && bytes < message_bytes) {
+      const size_t sent_bytes = send_run(request, region, range);
+      bytes += sent_bytes;
+      if (sent_bytes > 0) continue;
+      buyer_.ask(region, range.pieces, request.is_awaited);
+      break;
+    }
   }
-  std::erase_if(request.ranges, [](PieceRange range) { return range.size() == 0; });
-  return request.ranges.empty();
+  std::erase_if(request.ranges, [](const Range& range) { return range.pieces.size() == 0; });
+  return request.ranges.empty() ? Turn::kAnswered : bytes >= message_bytes ? Turn::kHasMore : Turn::kWaits;
 }
 
 void RegionServer::send_manifest(PeerId to, const Region& region, std::span<const PieceRange> promised) {
@@ -148,28 +184,52 @@ void RegionServer::send_manifest(PeerId to, const Region& region, std::span<cons
   for (const PieceRange range : promised) write_range(out, range);
 }
 
-// The last pieces go first, since they lead to the others. It stops at one that is not here.
-void RegionServer::send_pieces(Request& request, const Region& region, PieceRange& range) {
-  const size_t message_bytes = regions_.sizes().message_bytes;
-  const auto next = [&] { return range.size() > 0 ? region.bytes_of(range.end - 1) : nullptr; };
-  while (next() != nullptr) {
-    const size_t most_bytes = request.is_awaited ? std::min(message_bytes, kUrgentBytes) : message_bytes;
-    std::string_view run = view_of(next());
-    for (--range.end; next() != nullptr; --range.end) {
-      const std::string_view before = view_of(next());
-      if (before.end() != run.begin() || run.size() + before.size() > most_bytes) break;
-      run = {before.begin(), run.end()};
-    }
-    const bool is_urgent = std::exchange(request.is_awaited, false) && run.size() <= kUrgentBytes;
-    const size_t part_bytes = is_urgent ? run.size() : std::max(message_bytes, kLeastPartBytes);
-    for (size_t offset = 0; offset < run.size(); offset += part_bytes) {
-      ByteWriter& out = post_.add(request.peer, RegionStep::Pieces, region.label.address, is_urgent);
-      const std::string_view part = run.substr(offset, part_bytes);
-      if (2 * part.size() > message_bytes) out.reserve(out.size() + part.size() + kSpareBytes);
-      for (const uint64_t number : {uint64_t{range.end}, run.size(), offset}) out.varint(number);
-      out.sized(part);
-    }
+// The last pieces go first, since they lead to the others.
+size_t RegionServer::send_run(Request& request, const Region& region, Range& range) {
+  PieceRange& pieces = range.pieces;
+  const auto next = [&] { return pieces.size() > 0 ? region.bytes_of(pieces.end - 1) : nullptr; };
+  if (next() == nullptr) {
+    const PieceBlock* block = region.arriving(pieces.end - 1);
+    return block == nullptr
+               ? 0
+               : send_part(request, region, range,
+                           {reinterpret_cast<const char*>(block->begin()), block->size()}, block->capacity());
   }
+  const size_t message_bytes = regions_.sizes().message_bytes;
+  std::string_view run = view_of(next());
+  const size_t whole_bytes =
+      std::max({message_bytes, kLeastPartBytes, request.is_awaited ? kUrgentBytes : 0});
+  if (run.size() > whole_bytes || range.sent_bytes > 0) {
+    request.is_awaited = false;
+    return send_part(request, region, range, run, run.size());
+  }
+  const size_t most_bytes = request.is_awaited ? std::min(message_bytes, kUrgentBytes) : message_bytes;
+  for (--pieces.end; next() != nullptr; --pieces.end) {
+    const std::string_view before = view_of(next());
+    if (before.end() != run.begin() || run.size() + before.size() > most_bytes) break;
+    run = {before.begin(), run.end()};
+  }
+  const bool is_urgent = std::exchange(request.is_awaited, false) && run.size() <= kUrgentBytes;
+  write_pieces(post_.add(request.peer, RegionStep::Pieces, region.label.address, is_urgent), pieces.end,
+               run.size(), 0, run);
+  return run.size();
+}
+
+size_t RegionServer::send_part(const Request& request, const Region& region, Range& range,
+                               std::string_view here, size_t total_bytes) {
+  if (here.size() <= range.sent_bytes ||
+      (range.sent_bytes == 0 && !midway_.emplace(request.peer, &region).second))
+    return 0;
+  const std::string_view part =
+      here.substr(range.sent_bytes, std::max(regions_.sizes().message_bytes, kLeastPartBytes));
+  write_pieces(post_.add(request.peer, RegionStep::Pieces, region.label.address, /*is_urgent=*/false),
+               range.pieces.end - 1, total_bytes, range.sent_bytes, part);
+  range.sent_bytes += part.size();
+  if (range.sent_bytes >= total_bytes) {
+    range = {{range.pieces.first, range.pieces.end - 1}};
+    midway_.erase({request.peer, &region});
+  }
+  return part.size();
 }
 
 }  // namespace lazuli::graph

@@ -5,10 +5,17 @@
 // A node serves the first few who open a region, and sends each later one to an earlier one, so a region
 // spreads down a tree. A relay answers as the home would, and asks its own source for what it lacks. It keeps
 // nothing for the others' sake, so whoever it fails, or keeps waiting, turns to the home.
+//
+// Requests take turns, a message at a time, and a relay passes on each part of a long piece as it comes. So
+// all levels of the tree send at once, and readers that wait together get the same messages, which are
+// compressed once.
 #pragma once
+
+#include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "graph/codec/regions/regions.h"
@@ -33,11 +40,16 @@ class RegionServer {
   [[nodiscard]] bool is_awaited(const Region& region) const;
 
  private:
+  struct Range {
+    PieceRange pieces;
+    size_t sent_bytes = 0;  // Of its last piece, if that goes in parts.
+  };
+  enum class Turn : uint8_t { kAnswered, kHasMore, kWaits };
   struct Request {
     PeerId peer = kNoPeer;
     heap::Handle card;
     std::optional<Opening> opening;  // Until the manifest has been sent.
-    std::vector<PieceRange> ranges;  // That are left.
+    std::vector<Range> ranges;       // That are left.
     bool is_awaited = false;
   };
 
@@ -45,10 +57,14 @@ class RegionServer {
   Region* find(PeerId peer, Address address);
   // Gives kNoPeer if this node is to serve it.
   PeerId relay_for(Region& region, PeerId reader);
-  // Returns whether it has been answered in full.
-  bool answer(Request& request);
+  void add(Request request);
+  // Sends about one message.
+  Turn take_turn(Request& request);
   void send_manifest(PeerId to, const Region& region, std::span<const PieceRange> promised);
-  void send_pieces(Request& request, const Region& region, PieceRange& range);
+  // These two return the bytes that they have sent, which are none if the range's last piece cannot go yet.
+  size_t send_run(Request& request, const Region& region, Range& range);
+  size_t send_part(const Request& request, const Region& region, Range& range, std::string_view here,
+                   size_t total_bytes);
 
   Tables& tables_;
   Regions& regions_;
@@ -56,6 +72,8 @@ class RegionServer {
   Buyer& buyer_;
   Seals& seals_;
   std::vector<Request> requests_;
+  // A reader joins one long piece of a region at a time, so the parts of two must not mix.
+  absl::flat_hash_set<std::pair<PeerId, const Region*>> midway_;
 };
 
 }  // namespace lazuli::graph
