@@ -1,10 +1,22 @@
 #include "graph/codec/regions/region.h"
 
+#include <sys/mman.h>
+
 #include <utility>
 
 #include "base/error.h"
+#include "heap/region.h"
 
 namespace lazuli::graph {
+
+// The allocator maps a long one afresh, and a fault on each small page would cost more than the copy.
+PieceBlock::PieceBlock(size_t capacity)
+    : bytes_(std::make_unique_for_overwrite<char8_t[]>(capacity + piece::kSlackBytes)), capacity_(capacity) {
+  constexpr size_t kPageBytes = heap::kHugePageBytes;
+  if (capacity < 2 * kPageBytes) return;
+  const size_t skipped = -reinterpret_cast<uintptr_t>(bytes_.get()) % kPageBytes;
+  madvise(bytes_.get() + skipped, (capacity - skipped) / kPageBytes * kPageBytes, MADV_HUGEPAGE);
+}
 
 void Region::publish(Manifest manifest, std::vector<PieceBlock> blocks) {
   manifest_ = std::move(manifest);

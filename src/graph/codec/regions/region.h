@@ -69,9 +69,7 @@ struct Manifest {
 // A run of whole pieces, with slack beyond them.
 class PieceBlock {
  public:
-  explicit PieceBlock(size_t capacity)
-      : bytes_(std::make_unique_for_overwrite<char8_t[]>(capacity + piece::kSlackBytes)),
-        capacity_(capacity) {}
+  explicit PieceBlock(size_t capacity);
 
   [[nodiscard]] const char8_t* begin() const { return bytes_.get(); }
   [[nodiscard]] const char8_t* end() const { return begin() + size_; }
