@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "unit/graph/heaps.h"
+
 namespace lazuli::graph {
 namespace {
 
