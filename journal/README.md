@@ -52,6 +52,8 @@ These cited commits are no longer in the repository: 070e5a6b, 09292ce0, 0add28a
 | [A level against MPI](a-level-against-mpi.md) | Where a level's seconds go, and the hidden round trips |
 | [Hints](hints.md) | What each is worth on the shape that it was made for |
 | [Shared inputs](shared-inputs.md) | Why they held up the root |
+| [Forcing](forcing.md) | The cheap thunks of a large value are evaluated before it moves, for what sending them would cost |
+| [Streamed arrays](streamed-arrays.md) | All levels of a tree of readers send at once, and what else holds up searches that share data |
 | [The manual](manual.md) | Rare cases are left out, and formats live in headers |
 | [Timings](timings.md) | The builds behind the figures of the manual, earlier figures, and how measuring misled |
 | [Earlier figures](earlier-figures.md) | What the manual gave at 0.8.0, with each method |

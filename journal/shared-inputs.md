@@ -52,7 +52,7 @@ But on crowded cores the mean probably holds the waits for a core. Later walks o
 ## What stands in the way
 
 - **A large shared value with cheap thunks in it.** A strict map has an *r* of 0.064. With `Map.fromListWith (++)`, a lazy map, or a set of lazy lists, it is 0.28 to 0.43, which is slower than one node. The root packs it for each reader, and is paused for two thirds of the time.
-  A task could force such an input before its sparks are lent, within a budget, as one deals hands. It would then be sealed once. That was not built. `motifs` has the same trouble with a lazy trie.
+  A task could force such an input before its sparks are lent, within a budget, as one deals hands. It would then be sealed once. [That was built later](forcing.md). `motifs` has the same trouble with a lazy trie.
 - **A lazy table of streams.** Each cell of `pareto`'s lists is cheap, so every node makes the table again, and 60% of the work is repeated. Moving the lists instead took 2.3 times as long.
 - **A trie whose values take 2 ms** is too dear to repeat, so even its spine moves a cell at a time. `deartrie` waits 47,000 times.
 - **`transpose` of rows that are still being made.** The sparks are lent before their hands have been dealt. *r* is 0.12 to 0.39, against 0.08 for arrays.
