@@ -6,7 +6,7 @@
 #include <string>
 
 #include "policy/forcing.h"
-#include "simulation/targets.h"
+#include "simulation/known_bug.h"
 #include "simulation/trial.h"
 
 namespace lazuli::simulation {
@@ -83,10 +83,25 @@ TEST_P(Unneeded, ManySuchThunksCostABoundedTimeAndMemory) {
 
 INSTANTIATE_TEST_SUITE_P(Forcing, Unneeded,
                          testing::Values("error", "loop", "spin", "endless", "hoard", "huge", "trace",
-                                         "search", "sparks"),
+                                         "search", "sparks", "parallel"),
                          [](const auto& info) { return info.param; });
 
 TEST(Forcing, WhatANeededThunkWritesIsLoggedOnce) { EXPECT_EQ(run("traced").log, "read\n"); }
+
+TEST(Forcing, ANeededThunkGoesOnToMakeItsSparks) {
+  EXPECT_GT(run("sparking").stats.sparks_created(), 32 + kEntries / 64);
+}
+
+// As on a half-full node. Its thunks are then evaluated ahead of its packets.
+TEST(Forcing, TheSparksOfAnUnneededThunkDoNotRunThoughItsInputIsNotForced) {
+  const ScopedSwitch off(policy::kForcing, false);
+  const Program program = Program::compile(LAZULI_SOURCE_DIR "/tests/simulation/forcing/Main.hs",
+                                           {"often-parallel", "8000", "400"});
+  Trial trial(program, 4, 60us);
+  trial.finish();
+  EXPECT_EQ(trial.answer(), program.evaluate());
+  KNOWN_BUG(EXPECT_EQ(trial.stats().log(), ""), "unread");
+}
 
 TEST(Forcing, ANeededFailureIsTheJobs) {
   const Program program = program_of("failing");

@@ -52,6 +52,7 @@ main = do
         "trace" -> trace "unread" [k]
         "search" -> let x = best (spin k) in x `seq` [x]
         "sparks" -> let x = digest [k .. k + 50] in x `par` [x]
+        "parallel" -> let x = sum (parMap rseq (\j -> trace "unread" (spin (j + k))) [1 .. 8]) in x `seq` [x]
         _ -> error "no such shape"
   case shape of
     "appends" -> run (M.fromListWith (++) pairs)
@@ -61,6 +62,7 @@ main = do
     "selectors" -> run (M.fromList (concat [[(k, a), (k + 1, b)] | k <- [1, 3 .. n], let (a, b) = span even (plain k)]))
     "state" -> run (table (\k -> runST (newSTRef (plain k) >>= \r -> modifySTRef r (k :) >> readSTRef r)))
     "searches" -> run (table (\k -> if k `mod` 64 == 1 then let x = best k in x `seq` [x] else plain k))
+    "sparking" -> run (table (\k -> if k `mod` 64 == 1 then parMap rseq (\j -> digest [k .. k + 100 * j]) [1 .. 4] else plain k))
     "failing" -> run (table (\k -> if k `mod` 64 == 1 then error "read" else plain k))
     "traced" -> run (table (\k -> if k == head (keys 32) then trace "read" (plain k) else plain k))
     "hot" -> run (table (\k -> if k == head (keys 32) then let x = foldl' mix k [1 .. 100000] in x `seq` [x] else plain k))

@@ -10,6 +10,7 @@
 #include "graph/names/marks.h"
 #include "graph/names/placeholders.h"
 #include "graph/names/varying.h"
+#include "machine/registers.h"
 #include "machine/stored_data.h"
 
 namespace lazuli::graph {
@@ -125,6 +126,11 @@ void Chore::split(size_t parts) {
 std::optional<Value> Forcer::next_goal() {
   if (is_over_) return std::nullopt;
   count_allocation();
+  if (machine::registers(heap::this_evaluator()).sparks != nullptr) {
+    goal_ = {};
+    miss();
+    return std::nullopt;
+  }
   if (const Value made = follow(std::exchange(goal_, {})); made.is_evaluated() && !made.is_immediate())
     visit(made, 0, true);
   for (; steps_left_ > 0; --steps_left_) {
@@ -145,6 +151,7 @@ std::optional<Value> Forcer::next_goal() {
     } else if (const Header header = value.header(); may_be_forced(value, header, tables_)) {
       if (!is_new) begin_thunk(value, header);
       --steps_left_;
+      goal_header_ = header;
       return goal_ = value;
     }
   }
@@ -235,22 +242,38 @@ bool Forcer::may_show() {
 void Forcer::before_run() {
   top_ = tables_.heap.top();
   steps_left_ = kStepsPerRun;
+  if (has_slept_) return;
+  tables_.machine.set_yields_at_spark(true);
+  scout_ = tables_.machine.sparks().scout().value_or(Value{});
+}
+
+// No budget could follow a spark. The task has stopped at its first, and makes the rest if it is needed.
+bool Forcer::drop_sparks() {
+  machine::SparkPool& sparks = tables_.machine.sparks();
+  sparks.set_scout(scout_);
+  if (sparks.size() == 0) return false;
+  sparks.clear();
+  sparks.take_list();
+  const std::scoped_lock lock(chore_->mutex);
+  if (!goal_.is_immediate()) chore_->sparking_codes.push_back(goal_header_);
+  return true;
 }
 
 void Forcer::after_run(machine::Outcome::Kind kind) {
+  const bool has_sparked = !has_slept_ && drop_sparks();
   if (is_over_) return;
   count_allocation();
   ++chore_->runs;
   chore_->holdable_objects -= std::exchange(held_objects_, 0);
   chore_->thunks += std::exchange(thunks_, 0);
-  if (kind != machine::Outcome::Kind::Yielded || tables_.machine.sparks().size() > 0) miss();
+  if (kind != machine::Outcome::Kind::Yielded || has_sparked) miss();
 }
 
 bool Forcer::should_sleep(Duration took, size_t /*made_bytes*/) {
   const Duration most = policy::kMostChargedTime / (policy::kForcing.is_forced() ? 16 : 1);
   time_left_ = std::min(time_left_ - std::min(took, most), most_time_);
   if (!is_over_ && !has_credit()) miss();
-  return is_over_ && is_in_thunk_;
+  return has_slept_ = is_over_ && is_in_thunk_;
 }
 
 // What the old thunk has allocated may all be live, on the stack or in the thunks that are left.

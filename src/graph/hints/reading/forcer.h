@@ -56,6 +56,7 @@ struct Chore {
   std::mutex mutex;
   std::vector<Walk::Frame> frames;     // That no task has taken.
   std::vector<uint32_t> missed_codes;  // Of the thunks that tasks have given up.
+  std::vector<Header> sparking_codes;  // Of those that it has stopped at a spark.
 
   std::atomic<uint64_t> thunks = 0;
   std::atomic<uint64_t> runs = 0;
@@ -88,6 +89,8 @@ class Forcer final : public machine::Goals {
   void count_allocation();
   [[nodiscard]] bool has_credit() const;
   [[nodiscard]] bool has_room(size_t bytes) const;
+  // Returns whether the run has made any.
+  bool drop_sparks();
   void miss();
   void end();
 
@@ -96,10 +99,13 @@ class Forcer final : public machine::Goals {
   const std::shared_ptr<Chore> chore_;
   bool is_over_ = false;
   bool is_in_thunk_ = false;  // When it came to be over.
+  bool has_slept_ = false;    // So it runs only because it is needed.
 
   std::vector<Walk::Frame> frames_;
   size_t first_new_frame_ = SIZE_MAX;  // From here on, they are of what the last old thunk has made.
   Value goal_;                         // The thunk under way, or an immediate.
+  Header goal_header_;
+  Value scout_;  // The evaluator's, during a run.
   Value old_thunk_;
   uint32_t old_code_ = 0;
   Variables last_variables_;  // Of the old thunk.

@@ -172,6 +172,8 @@ void Forcing::give_up(Open& open) {
   ++tables_.counters.forcings_given_up;
   for (const std::shared_ptr<Forcer>& forcer : std::exchange(open.forcers, {})) forcer->stop();
   chore.frames.clear();
+  // Like sparks, these are not evaluated ahead of the packets that follow.
+  for (const Header code : chore.sparking_codes) tables_.code.of(code).is_sparked = true;
   for (const uint32_t code : chore.missed_codes) {
     Record& record = records_[code];
     if (std::exchange(record.chances, 0) > 0 || record.failures == 0)

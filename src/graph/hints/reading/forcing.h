@@ -11,8 +11,8 @@
 // value had *earns* a fixed credit of time and of objects, and more for the objects that it alone holds. The
 // thunks that forcing makes earn nothing, and little credit can be saved. So an endless value or a loop soon
 // has none. That is a *miss*. So is a thunk that fails, waits, makes a spark, begins a search or would write
-// to the log: it is left as it stands, and goes on only if it is needed. After a few misses the value moves
-// lazy, and the codes that missed are tried ever more seldom.
+// to the log: it is left as it stands, and goes on only if it is needed. Its spark is dropped. After a few
+// misses the value moves lazy, and the codes that missed are tried ever more seldom.
 //
 // The root may keep a small part of the memory limit in forced objects, and the other nodes share another
 // such part. A half-full node forces nothing. Sparks, varying thunks, lazy trees and lazy arrays are left to
