@@ -25,6 +25,7 @@ On 248 machines of two cores, 8,000 sparks that read a new file of 1,000 MB fail
 The fetch belongs to the node and not to a run. So two jobs share one, and the roots of a sweep's rows feed each other, where each used to read all of the file from the replicas.
 
 The root offers each chunk from the store to one neighbour first. That was reckoned and not measured: if all its neighbours choose among the same few new chunks, about 30% of what it sends is repeated.
+That alone failed for a file of 8 MB on quick links, which the root had read before its neighbours asked: it sent the file 3.1 times. So it also refuses a third copy of such a chunk for a second.
 
 The other nodes start when `main` begins to read, if the program has a `par` anywhere. That is a guess, and it costs a program that parses the file and sparks on the result one needless transfer to each node.
 Waiting for the first spark would cost the other kind of program a second link's time.
@@ -50,6 +51,23 @@ A file in memory has small pages on most systems. The node asks for huge ones wi
 Huge pages are dearer to fill there, since the host takes free ones back. They were kept because the heap's own string had them, and a node fills a copy once for all its jobs.
 
 ## What it gains
+
+The job above on 100 separate machines of two cores, once each, with every answer right. Its work comes to 4.8 s there. Links carried 150 MB/s in the median, and 70 at the tenth percentile.
+
+| | Before, on 248 machines | After, on 100 |
+| --- | --- | --- |
+| New data | Failed at 70 s | 23.9 s |
+| The same again | 40 s | 6.4 s |
+| Loans taken back | 1,274 and 403 | 0 |
+| The last snapshot | 1 GB | 15 and 168 kB |
+
+The replicas sent the file once, each node received it once, and the busiest sent it 2.2 times. The root had it after 17.4 s, and nine tenths of the nodes a tenth of a second later.
+So the root's reading was the limit: 60 MB/s from one replica. It now reads from all three, which has not been timed on separate machines. The machines were 60% busy meanwhile, so at most about 90 MB/s is within reach.
+A node takes 4.7 s of processor time for each GB that it passes on, of which a quarter goes in the first touch of memory.
+
+The changes were not timed apart, but the second job fetches nothing, and so shows what mapping and the lean snapshots gain.
+
+A sweep of 36 rows that read a new file of 50 MB, on 12 nodes of one crowded machine with links of 10 MB/s, took 22 s against 110, and sent half as much.
 
 With 20 nodes on one machine, links of 5 MB/s and a file of 100 MB, the replicas sent the file once, and the nodes 19.02 times. The busiest node sent it 1.22 times, where an inner node used to send it six times.
 

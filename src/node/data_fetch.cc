@@ -18,6 +18,7 @@ constexpr size_t kNeighbourBase = 4;
 constexpr size_t kChunksFromDiskPerStep = 2;
 // By the time that so many more have come, a chunk has reached the seed's other neighbours without it.
 constexpr size_t kMostWithheld = 64;
+constexpr size_t kFirstCopies = 2;
 constexpr Duration kOfferTime = 3 * DataFetch::kQuestionInterval;
 
 // Those at distances of 1, 4, 16 and so on, as a run's lifelines are, so their connections are mostly open.
@@ -73,6 +74,7 @@ void DataFetch::take_from_store(Time now) {
     picker_.on_answer(ChunkPicker::kStore, index, /*has_chunk=*/true, now);
     if (held_[index]) continue;
     put(index, *bytes);
+    handouts_.try_emplace(index);
     offer_to_one(index);
   }
 }
@@ -152,6 +154,16 @@ void DataFetch::on_peer_lost(const net::Peer& peer) {
   if (source == sources_.end()) return;
   picker_.on_lost(source->second);
   has_news_ = true;
+}
+
+// One that is refused is offered the chunk again with its next question.
+bool DataFetch::admit_request(size_t index, Time now) {
+  const auto found = handouts_.find(index);
+  if (found == handouts_.end()) return true;
+  Handout& handout = found->second;
+  if (handout.copies >= kFirstCopies && now < handout.last_at + kQuestionInterval) return false;
+  handout = {handout.copies + 1, now};
+  return true;
 }
 
 std::optional<std::string> DataFetch::find(size_t index) const {

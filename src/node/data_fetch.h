@@ -7,8 +7,9 @@
 // link carries the file about once in each direction, and a quick node gives more than a slow one.
 //
 // The root of a job is a *seed*: it reads from the store what no neighbour has. At first it offers such a
-// chunk to one neighbour only, or else all would take the same one over its one link. Any other node turns
-// to the store when its neighbours have had nothing for it for a while.
+// chunk to one neighbour only, and it sends only two copies at a time, or else all would take the same one
+// over its one link. Any other node turns to the store when its neighbours have had nothing for it for a
+// while.
 //
 // A node is asked only for what it has, so nobody waits for a wait. A request that is late is repeated
 // elsewhere, and no message needs to arrive. Every chunk is checked against the manifest, and a peer that
@@ -52,6 +53,8 @@ class DataFetch {
   // It answers, and tells the peer of further chunks for a while.
   void on_question(const net::Peer& from, Time now);
   void on_peer_lost(const net::Peer& peer);
+  // A peer wants the chunk. Returns false if it should ask one that has just been given it.
+  bool admit_request(size_t index, Time now);
   [[nodiscard]] std::optional<std::string> find(size_t index) const;
 
   // The copy is then sealed.
@@ -66,6 +69,10 @@ class DataFetch {
  private:
   static constexpr size_t kManifest = SIZE_MAX;
 
+  struct Handout {
+    size_t copies = 0;
+    Time last_at;
+  };
   struct Asker {
     Time until;
     std::vector<uint32_t> untold;
@@ -97,6 +104,7 @@ class DataFetch {
   std::set<net::Peer> shunned_;
   std::map<net::Peer, Asker> askers_;
   net::Peer last_favoured_;
+  std::map<size_t, Handout> handouts_;  // Of the chunks from the store.
   // The store may answer after this has gone.
   using Answers = std::deque<std::pair<size_t, std::optional<std::string>>>;
   std::shared_ptr<Answers> from_store_ = std::make_shared<Answers>();

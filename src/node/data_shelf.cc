@@ -20,6 +20,12 @@ void settle(DataShelf::Wish& wish, std::shared_ptr<const DataCopy> copy) {
   wish.wait_for_store.reset();
 }
 
+wire::DataMessage refusal_of(const store::DataVersion& data, const wire::DataMessage::Want& want) {
+  wire::DataMessage message = message_about(data);
+  message.mutable_chunk()->set_index(want.index());
+  return message;
+}
+
 }  // namespace
 
 std::vector<std::shared_ptr<DataShelf::Wish>> DataShelf::Item::live_wishes() {
@@ -143,7 +149,9 @@ void DataShelf::on_message(const net::Peer& from, const wire::DataMessage& messa
       if (item != nullptr) item->fetch->on_offer(from, message.offer());
       return;
     case wire::DataMessage::kWant:
-      return answer(from, data, message.want(), item);
+      if (item == nullptr || item->fetch->admit_request(message.want().index(), now))
+        return answer(from, data, message.want(), item);
+      return send_data_message(transport_, from, refusal_of(data, message.want()));
     case wire::DataMessage::kChunk:
       try {
         if (item != nullptr) item->fetch->on_chunk(from, message.chunk(), now);
@@ -171,8 +179,7 @@ void DataShelf::answer(const net::Peer& to, const store::DataVersion& data,
                        const wire::DataMessage::Want& want, Item* item) {
   std::optional<std::string> bytes = item != nullptr ? item->fetch->find(want.index()) : std::nullopt;
   if (!bytes) bytes = cache_.find(data, want.hash());
-  wire::DataMessage message = message_about(data);
-  message.mutable_chunk()->set_index(want.index());
+  wire::DataMessage message = refusal_of(data, want);
   if (bytes) {
     if (item != nullptr && !item->live_wishes().empty())
       item->wishes.front().lock()->bytes_sent += bytes->size();

@@ -46,7 +46,6 @@ def test_a_snapshot_does_not_hold_a_stored_file(fleet):
     assert written < FILE_BYTES / 2
 
 
-@known_bug("every node asks its parent for all of a stored file")
 @on_fleets(LAZULI_SNAPSHOT_MILLISECONDS="3600000", LAZULI_SWITCHES="-race,-retreat")
 def test_no_node_sends_a_stored_file_to_each_of_its_children(fleet):
     with setting_up():
