@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "machine/stored_data.h"
 #include "store/limits.h"
 
 namespace lazuli::worker {
@@ -29,10 +30,12 @@ TEST(InputCache, ThousandsOfReadersKeepToTheWindowAndEachGetsItsChunk) {
   spec.set_input_bytes(readers.size() * store::kChunkBytes);
   FakeNode node;
   InputCache cache(node, spec);
+  heap::Heap heap({});
+  machine::StoredData stored_data(heap, /*first_file=*/1);
   for (size_t rounds_left = readers.size(); !readers.empty(); --rounds_left) {
     ASSERT_GT(rounds_left, 0);
     std::erase_if(readers, [&](uint64_t index) { return cache.chunk(index) == std::to_string(index); });
-    cache.exchange();
+    cache.exchange(stored_data);
     ASSERT_LE(node.awaited.size(), kInputWindowChunks);
     for (const uint64_t index : std::exchange(node.awaited, {})) {
       wire::Order::Input input;
@@ -40,7 +43,7 @@ TEST(InputCache, ThousandsOfReadersKeepToTheWindowAndEachGetsItsChunk) {
       input.set_chunk(std::to_string(index));
       cache.on_arrival(input);
     }
-    cache.exchange();
+    cache.exchange(stored_data);
   }
 }
 
