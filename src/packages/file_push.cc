@@ -115,6 +115,9 @@ FilePush complete_push(Catalogue& catalogue, const File& file, const CabalFile& 
     refuse_hidden_imports(*before, file);
     if (cabal.name().empty()) {
       push.cabal = before->cabal();
+      // The folder may have been moved, or checked out again.
+      if (have_common_seal(seals_of(catalogue.user(), cabal), seals_of(*before)))
+        push.cabal.set_folder(cabal.folder());
       if (!push.cabal.name().empty()) push.cabal.clear_folder();
     } else {
       require_same_package(*before, file, cabal);
@@ -131,16 +134,23 @@ FilePush complete_push(Catalogue& catalogue, const File& file, const CabalFile& 
     push.is_lone_file = last == nullptr || last->is_lone_file();
   }
   if (const std::string seal = seal_of(catalogue.user(), push.cabal); !seal.empty()) {
-    const bool is_sealed = before != nullptr && seal_of(before->owner(), before->cabal()) == seal;
-    for (const std::string& each : seals_of(catalogue.user(), push.cabal))
-      push.follows.push_back(version_of(each, is_sealed ? before->number() : 0));
+    const auto number_of = [&](const std::string& name) {
+      const Manifest* last = catalogue.push_of(name);
+      return last != nullptr ? last->number() : 0;
+    };
+    const std::vector<std::string> sealed =
+        before != nullptr ? seals_of(before->owner(), before->cabal()) : std::vector<std::string>();
+    for (const std::string& each : seals_of(catalogue.user(), push.cabal)) {
+      const bool is_sealed = before != nullptr && std::ranges::count(sealed, each) > 0;
+      push.follows.push_back(version_of(each, is_sealed                   ? before->number()
+                                              : push.cabal.name().empty() ? number_of(each)
+                                                                          : 0));
+    }
     // A file that goes to another plain folder's package follows its own folder's seal too. From that the
     // store sees that the package is a guess, and checks it.
     const std::string own_seal = seal_of(catalogue.user(), cabal);
-    if (push.cabal.name().empty() && !own_seal.empty() && own_seal != seal) {
-      const Manifest* own = catalogue.push_of(own_seal);
-      push.follows.push_back(version_of(own_seal, own != nullptr ? own->number() : 0));
-    }
+    if (push.cabal.name().empty() && !own_seal.empty() && own_seal != seal)
+      push.follows.push_back(version_of(own_seal, number_of(own_seal)));
   }
   const auto place = std::ranges::find(push.modules, file.module, &Module::name);
   (place == push.modules.end() ? push.modules.emplace_back() : *place) = version_of(file.module, 0);

@@ -157,8 +157,7 @@ const Manifest* Finder::find(const std::string& importer, const std::string& nam
 // A package with no name is succeeded by a push that has all of its modules, exposed or not.
 bool Finder::may_take_the_place(const Manifest& now, const Manifest& then, const std::string& name) const {
   if (!then.package().empty()) return seal_of(now) == seal_of(then);
-  const std::vector<std::string> seals = seals_of(then);
-  if (std::ranges::find_first_of(seals, seals_of(now)) != seals.end()) return true;
+  if (have_common_seal(seals_of(then), seals_of(now))) return true;
   std::set<std::string_view> kept;
   for (const Module& module : now.modules()) kept.insert(syntax::without_package(module.name()));
   return pins_.contains(name) ||

@@ -1,5 +1,6 @@
 #include "packages/folders.h"
 
+#include <algorithm>
 #include <cstddef>
 
 #include "base/file_identity.h"
@@ -30,6 +31,10 @@ std::vector<std::string> seals_of(const std::string& owner, const CabalFile& cab
 std::vector<std::string> seals_of(const Manifest& push) {
   if (push.package().empty()) return seals_of(push.owner(), push.cabal());
   return {seal_of(push.owner(), push.package())};
+}
+
+bool have_common_seal(const std::vector<std::string>& one, const std::vector<std::string>& other) {
+  return std::ranges::find_first_of(one, other) != one.end();
 }
 
 }  // namespace lazuli::packages

@@ -24,5 +24,6 @@ std::string name_of_folder(const std::filesystem::path& folder);
 std::vector<std::string> seals_of(const std::string& owner, const CabalFile& cabal);
 // Those by which a later push replaces this one.
 std::vector<std::string> seals_of(const Manifest& push);
+bool have_common_seal(const std::vector<std::string>& one, const std::vector<std::string>& other);
 
 }  // namespace lazuli::packages

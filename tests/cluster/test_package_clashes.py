@@ -682,6 +682,22 @@ def test_so_is_one_of_a_folder_that_gains_a_cabal_file_and_renames_all_modules(c
     assert cluster.ok("eval", printing("Bobbin")) == "[2]\n"
 
 
+def test_a_file_takes_its_plain_folder_along_to_a_new_checkout_or_path(cluster, plain, printing, program):
+    folder = plain("quay", Capstan=1)
+    shutil.rmtree(folder)
+    cluster.ok("push", program(module_text("Capstan", 2), "quay/Capstan.hs"))
+    folder.rename(folder.with_name("pier"))
+    folder = plain("pier", Bollard=3)
+    assert "is stale" in cluster.fails(1, "eval", printing("Capstan"))
+    folder = folder.rename(folder.with_name("jetty"))
+    cluster.ok("push", program(module_text("Bollard", 4), "jetty/Bollard.hs"))
+    plain("pier", Gangway=5)
+    assert cluster.ok("eval", printing("Bollard", "Gangway")) == "[4,5]\n"
+    shutil.rmtree(folder)
+    plain("jetty", Hawser=6)
+    assert "is stale" in cluster.fails(1, "eval", printing("Bollard"))
+
+
 def test_a_new_folder_does_not_replace_a_deleted_one_whose_inode_it_may_have(cluster, plain, printing):
     shutil.rmtree(plain("deleted", Potter=1))
     plain("new", Glaze=2)
