@@ -18,6 +18,6 @@ The options were compared on paper, and only the chosen ones were built.
 | The same board's | A copy, or a run from `main`, has other boards |
 | The run that has printed more | Most programs print only at their end |
 | Seed the new search with the old path, and check it | It would save work too, but it puts a stored record into the search, for the sake of a status |
-| **The run in which more of `main`'s searches have ended, and then the lower cost** | Chosen for an earlier run, until the new one has used twice its processor time. Not for a copy: [the count does not name a search](bugs/search/a-copys-search-hid-a-later-one.md) |
+| **The run in which more of `main`'s searches have ended, and then the lower cost** | Chosen for an earlier run, [while that count is exact](bugs/search/earlier-runs-best.md). Not for a copy: [the count does not name a search](bugs/search/a-copys-search-hid-a-later-one.md) |
 
 **What is left.** A search that a spark drives has no place in that order, so its record does not outlive its run. A job is as late as its last pulse when its root dies.

@@ -4,8 +4,11 @@
 // Every run of a job makes the same searches, but one that has gone back, or that races, may be behind
 // another. So each says how far it has come: how many of `main`'s searches have ended, and how many finds it
 // has shown. The job shows the record of the run that is furthest. Two records are never mixed, so a cost, a
-// bound and a text always belong to one search. Sparks drive some searches, so the first count is only a
-// hint: a copy gives only its finds, and an earlier run's search gives way in time to one that is open.
+// bound and a text always belong to one search.
+//
+// The first count names a search only while `main` has driven them all, or is still in the one that it had
+// in its snapshot. Otherwise the run may be further than it says, so its open search is shown at once. A copy
+// gives only its finds.
 #pragma once
 
 #include "store/job.pb.h"

@@ -218,7 +218,9 @@ NodeLink::Impl::RootPointer NodeLink::Impl::running(const Hash& job) const {
 void NodeLink::Impl::take_stats(Root& root, const Stats& stats) {
   const Stats before = std::exchange(root.stats, stats);
   const bool is_searching = stats.has_search() && stats.search().driver() != SearchSoFar::ATTEMPT;
-  if (is_searching && cpu_seconds_of_run(stats) >= 2 * cpu_seconds_of_all_runs(root.earlier))
+  const double searches_of_main = counter(stats, "searches_of_main");
+  root.have_sparks_searched = root.have_sparks_searched || counter(stats, "searches") > searches_of_main;
+  if (is_searching && searches_of_main > 0 && root.have_sparks_searched)
     keep_later_find(before, root.stats);
   else
     keep_finds(before, root.stats);

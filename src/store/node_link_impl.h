@@ -46,6 +46,7 @@ class NodeLink::Impl {
     std::optional<ResultWriter> result;
     Stats stats;
     Progress progress;
+    bool have_sparks_searched = false;  // In this run: see Note [Finds].
     bool saving = false;
     std::optional<std::string> last_trace;
     std::vector<Incoming> wanting_trace;

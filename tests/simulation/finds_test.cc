@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/trial.h"
+#include "store/encoding.h"
 
 namespace lazuli::simulation {
 namespace {
@@ -73,6 +74,17 @@ TEST(Finds, TheBestSoFarOutlivesTheRoot) {
   Trial sooner(finds("later"), 2, 1ms, limit(5s));
   sooner.finish();
   EXPECT_LE(trial.stats().search().best_cost(), sooner.stats().search().best_cost());
+}
+
+TEST(Finds, ARunSaysWhetherMainHasDrivenAllItsSearches) {
+  const auto searches_of_sparks = [](const char* kind) {
+    Trial trial(finds(kind), 2, 1ms, limit(12s), 1, /*evaluators=*/2);
+    trial.finish();
+    EXPECT_GT(store::counter(trial.stats(), "searches_of_main"), 0);
+    return store::counter(trial.stats(), "searches") - store::counter(trial.stats(), "searches_of_main");
+  };
+  EXPECT_EQ(searches_of_sparks("later"), 0);
+  EXPECT_GT(searches_of_sparks("useless"), 0);
 }
 
 TEST(Ending, AJobThatMisusesAFileKeepsItsLog) {

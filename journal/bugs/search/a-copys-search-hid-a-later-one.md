@@ -9,6 +9,6 @@ Case: tnodes-1. Found by a tester of the nodes, a model. It came with [whose fin
 **Fix.** A copy's search is never shown, only its last find. An earlier run's record gives way to an open search once the new run has used twice the processor time of the earlier ones.
 Letting it give way at once would lose the best so far at every rollback.
 
-**Tests.** `Race.TheCopysFindsHideNoLaterSearch`, `StoppedJob.FindsOfAnEarlierRunHideAnOpenSearchOnlyForAWhile`.
+**Tests.** `Race.TheCopysFindsHideNoLaterSearch`, `StoppedJob.FindsOfAnEarlierRunHideAnOpenSearchOnly*`.
 
-**Cost.** A job that is stopped while its copy is ahead shows the run's best, which may be worse. After a restart, an earlier search's record can still hide a later one until that limit.
+**Cost.** A job that is stopped while its copy is ahead shows the run's best, which may be worse. After a restart, an earlier search's record could still hide a later one until that limit, which [has since gone](earlier-runs-best.md).

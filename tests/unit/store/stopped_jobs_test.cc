@@ -52,23 +52,26 @@ TEST_F(StoppedJob, AResultThatWasBeingSavedBeatsTheCancellation) {
   EXPECT_TRUE(world.result(job) == printed);
 }
 
-TEST_F(StoppedJob, FindsOfAnEarlierRunHideAnOpenSearchOnlyForAWhile) {
-  const auto shown_after = [&](int64_t cost, double cpu_seconds) {
+TEST_F(StoppedJob, FindsOfAnEarlierRunHideAnOpenSearchOnlyIfThatCannotBeALaterOne) {
+  const auto shown_after = [&](int64_t cost, int searches_of_main, int searches_of_sparks) {
     Stats stats;
-    stats.set_cpu_seconds(cpu_seconds);
+    stats.set_cpu_seconds(1);
     stats.mutable_search()->set_best_cost(cost);
     stats.mutable_search()->set_driver(SearchSoFar::MAIN);
+    (*stats.mutable_more())["searches_of_main"] = searches_of_main;
+    (*stats.mutable_more())["searches"] = searches_of_main + searches_of_sparks;
     link().report(job, stats, {});
     pass(5s);
     return world.status(job).stats().search().best_cost();
   };
-  EXPECT_EQ(shown_after(50, 1), 50);
+  EXPECT_EQ(shown_after(50, 1, 0), 50);
   lose_node();
   world.start_node(0);
   world.root_of(job);
   pass(5s);
-  EXPECT_EQ(shown_after(900, 0), 50);
-  EXPECT_EQ(shown_after(900, 1000), 900);
+  EXPECT_EQ(shown_after(900, 1, 0), 50);
+  EXPECT_EQ(shown_after(900, 0, 1), 50);  // It is in its snapshot's search.
+  EXPECT_EQ(shown_after(900, 1, 1), 900);
 }
 
 TEST_F(StoppedJob, WithoutARootItKeepsTheOutputOfItsSnapshot) {
