@@ -22,8 +22,7 @@ None of these was timed against another. The chosen two add no message to a job 
 To look first is not enough: the write may land after the job has ended otherwise.
 
 - **A sweep's cancellation.** It counts only if it has cancelled a row. So `failed` stays, [also if a row had been cancelled singly](bugs/store/late-cancellation-of-a-sweep.md). In return, a cancelled sweep ends as `failed` if the results of all its remaining rows win their races.
-- **Two outcomes of one job.** The higher rank stays. To stop that, outcomes would have to be decided as jobs' records are: a proposal, a read and a decision, which doubles the synced writes of every save and changes the stored format.
-  Letting failures outrank results instead would take back a result that has been acknowledged. Neither was built, so a failure can still give way to a result whose write was under way.
+- **Two outcomes of one job.** The higher rank stays, so a failure gave way to a result whose write was under way. A job's outcomes now [make claims first](bugs/store/result-replaced-a-failure.md). A row's do not.
 
 ## A wrong guess
 

@@ -16,7 +16,8 @@ two lost disks do. That refuses users and raises the floor of version numbers. S
 | Raise the floor at every common start | The only rule that covers snapshots of disks. But every restart of a local cluster would give versions 13 digits, and revoked users would still return |
 | Nodes remember the era | It would cover snapshots while some node keeps its folder. Not built: it needs a new field in their messages |
 
-**What remains.** Snapshots of all three disks, files that are overwritten in place, and whole folders of 0.9.0 or before, which have no such file. In these the replicas have no byte that a power cut would not leave.
+**What remains.** Snapshots of all three disks, files that are overwritten in place, whole folders of 0.9.0 or before, which have no such file, and originals that are moved back after their copies have served (t1-1, found by the tester of this fix, a model).
+To take a folder without the file for a copy would refuse all users at every honest upgrade. In these the replicas have no byte that a power cut would not leave.
 K6 is narrowed too: two copied folders of an abandoned history now raise the alarm even if they merge. That they can merge, with wrong clocks or full disks, is unchanged.
 
 **Cost.** One small file. Whoever copies two or three folders to new disks at once must run `accept-loss`.

@@ -31,7 +31,7 @@ Task<View> Decider::read_ballots(const Question& question, bool needs_certainty)
       co_await quorum_.read({key_of(question.decision, question.id), key_of(Kind::kPromise, question.id),
                              key_of(question.proposal, question.id), key_of(Kind::kTombstone, question.id)});
   // Any copy of the decision is enough.
-  if (needs_certainty && !is_closed(view, question)) view.require_certain();
+  if (needs_certainty && !is_closed(view, question)) view.require_certain(question.witnesses);
   co_return view;
 }
 

@@ -27,6 +27,7 @@ struct Question {
   // said no, it must always do so, and it must never have said yes to a ballot that had won. Such an answer
   // was never given, so another may take its place.
   std::function<Task<bool>(std::string)> stands;
+  google::protobuf::RepeatedField<uint64_t> witnesses;  // As in View::certain.
 };
 
 class Decider {

@@ -84,6 +84,7 @@ class Quorum {
 
   [[nodiscard]] Rule broken() const { return broken_; }
   [[nodiscard]] bool lacks_third() const;
+  Executor& executor() { return rpc_.executor(); }
   [[nodiscard]] Time now() const { return rpc_.executor().now(); }
 
  private:

@@ -27,6 +27,8 @@ Room room_needed(const Record& record) {
   const Kind kind = kind_of(record.key());
   if (kind == Kind::kSnapshot && record.value().empty() && record.value_bytes() == 0) return Room::kLast;
   if (is_bulky(kind)) return Room::kPlenty;
+  // It needs what its outcome does: see Note [Claims].
+  if (kind == Kind::kProposal && record.key().size() > 1 + sizeof(Hash)) return Room::kReserve;
   const bool frees = kind == Kind::kTombstone || kind == Kind::kUser || kind == Kind::kUpload ||
                      kind == Kind::kSerial || kind == Kind::kHold || kind == Kind::kAllowance ||
                      kind == Kind::kEpoch || kind == Kind::kPromise || kind == Kind::kProposal ||

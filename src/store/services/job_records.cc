@@ -1,5 +1,6 @@
 #include "store/services/job_records.h"
 
+#include "store/services/job_ends.h"
 #include "store/services/remains.h"
 
 namespace lazuli::store {
@@ -200,11 +201,16 @@ Task<bool> settle(Quorum& quorum, Hash job, Outcome outcome, std::optional<uint6
   if (outcome.kind() < Outcome::PROGRAM_FAILURE)
     seen.view.require_certain(seen.job.value_or(JobRecord()).witnesses());
   if (is_sweep(job) && seen.job && !co_await has_open_row(quorum, job, *seen.job)) co_return false;
-  if (outcome.kind() != Outcome::SAVED) co_await gather_output(quorum, job);
   if (outcome.root().empty() && seen.lease) outcome.set_root(seen.lease->node_name());
   const Record* last = seen.view.find(Kind::kOutcome, job);
-  co_await quorum.write(outcome_record(job, last == nullptr ? 0 : round_of(*last), outcome));
-  co_return true;
+  const uint64_t round = last == nullptr ? 0 : round_of(*last);
+  std::optional<Outcome> rival;
+  if (outcome.kind() != Outcome::CANCELLED && !is_sweep(job) && !is_row(job))
+    rival = co_await contest_end(quorum, job, round, outcome, seen.job.value_or(JobRecord()).witnesses());
+  if (rival) outcome = *rival;
+  if (outcome.kind() != Outcome::SAVED) co_await gather_output(quorum, job);
+  co_await quorum.write(outcome_record(job, round, outcome));
+  co_return !rival;
 }
 
 }  // namespace lazuli::store

@@ -140,16 +140,45 @@ TEST_F(FinalSteps, AResultThatComesAfterAFailureDoesNotReplaceIt) {
   EXPECT_EQ(world.status(job).state(), FAILED);
 }
 
-// Outcomes are ranked and not agreed on, so that saving takes one write.
+// One root's outcome is held up on its way, the next root ends the job in the other way, and the first
+// arrives.
 TEST_F(FinalSteps, NorDoesOneThatWasAlreadyOnItsWayToTheDisks) {
-  const Hash job = world.submit({.text = "forever"});
+  const auto end = [&](const Hash& job, size_t root, Outcome::Kind kind) {
+    NodeLink& link = world.nodes[root]->link();
+    kind == Outcome::SAVED ? link.save(job, {}) : link.fail(job, Blame::kCluster, "out of time", {});
+    world.network.run_for(1s);
+  };
+  for (const Outcome::Kind first : {Outcome::SAVED, Outcome::CLUSTER_FAILURE}) {
+    const Hash job = world.submit({.text = "forever", .run_ms = ToySweep::kEndless + first});
+    const size_t root = world.root_of(job);
+    std::optional<Record> late;
+    tap_requests(world, [&](const net::Address&, const net::Message&, const Request& request) {
+      if (writes(request, 'O')) late = request.write().records(0);
+      return !writes(request, 'O');
+    });
+    end(job, root, first);
+    world.network.crash(World::node_address(root));
+    world.network.run_for(30s);
+    world.network.set_tap(nullptr);
+    ASSERT_EQ(world.status(job).state(), RUNNING);
+    end(job, world.root_of(job), first == Outcome::SAVED ? Outcome::CLUSTER_FAILURE : Outcome::SAVED);
+    const JobState shown = wait(job).state();
+    plant(world, late.value());
+    EXPECT_EQ(world.status(job).state(), shown);
+    EXPECT_EQ(shown, state_of(first));
+  }
+}
+
+// Rows make no claims, so that saving a batch takes one write.
+TEST_F(FinalSteps, NorDoesARows) {
+  const Hash row = row_id(submit({.rows = 1, .run_ms = ToySweep::kEndless}, ahead), 1);
   Outcome outcome;
   outcome.set_kind(Outcome::CLUSTER_FAILURE);
-  plant(world, outcome_record(job, 0, outcome));
-  ASSERT_EQ(world.status(job).state(), FAILED);
+  plant(world, outcome_record(row, 0, outcome));
+  ASSERT_EQ(world.status(row).state(), FAILED);
   outcome.set_kind(Outcome::SAVED);
-  plant(world, outcome_record(job, 0, outcome));
-  KNOWN_BUG(EXPECT_EQ(world.status(job).state(), FAILED), "FAILED");
+  plant(world, outcome_record(row, 0, outcome));
+  KNOWN_BUG(EXPECT_EQ(world.status(row).state(), FAILED), "FAILED");
 }
 
 TEST_F(FinalSteps, AQuotaThatWasLiftedFailsAndRefusesNothing) {

@@ -32,10 +32,14 @@ class FullDisks : public testing::Test {
     world.network.run_for(1s);
     return job;
   }
-  // Its outcome is on replica 0 alone.
+  // The disks fill just after its claim, so its outcome is on replica 0 alone.
   Hash end_beside_two_full_disks() {
     const Hash job = world.submit({.run_ms = 2000});
-    world.network.run_for(1s);
+    const auto has_claim = [&](size_t replica) {
+      return !world.store.disk(replica).table().scan(key_of(Kind::kProposal, job), {}, 1).empty();
+    };
+    world.network.run_until([&] { return has_claim(1) || has_claim(2); }, world.network.now() + 5s);
+    world.network.run_until([&] { return has_claim(0); }, world.network.now() + 1s);
     set_room({1, 2}, SimDisk::Room::kLast);
     world.network.run_for(5s);
     EXPECT_TRUE(world.store.disk(0).table().summary(key_of(Kind::kOutcome, job)));
