@@ -10,6 +10,8 @@ A trace of every run's end showed this for all six stuck jobs of the two seeds, 
 **Fix.** Such a job waits for a quarter of its work, and at least 10 s. If a node is still full then, it starts from `main`, and goes on to its leaner runs. Only the leanest run from `main` leads to a wait without bound.
 Starting from `main` at once would throw away a week's work for a neighbour of a minute. The quarter is that of a wait for a snapshot's machines.
 
+The first fix bounded only the wait that came straight after such a run. A job that then started on all nodes and was crowded there waited without bound again, which seed 4 showed once other messages had changed.
+
 **Cost.** A job that does need the full node loses its snapshots if that stays full for so long.
 
 **Tests.** `Sharing.AJobWhoseSnapshotNeedsAFullNode*`, and `Crowd.EveryJobThatFitsAlone*`. Its check for idle nodes took the endless job's empty workers for work. Without those it failed for both seeds.

@@ -207,7 +207,7 @@ void Dispatcher::requeue(Job& job, const Progress& progress) {
     lease.set_needed_bytes(std::max(lease.needed_bytes(), short_bytes + short_bytes / 64 + 1));
   } else {
     lease.set_awaits_nodes(true);
-    if (progress.needs_every_node()) lease.set_needs_every_node(true);
+    lease.set_needs_every_node(progress.needs_every_node());
     lease.set_waits_for_nodes(lease.waits_for_nodes() + 1);
     lease.clear_is_frugal();
     lease.clear_is_in_order();

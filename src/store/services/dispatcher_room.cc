@@ -44,7 +44,8 @@ void Dispatcher::tell_of_freed_nodes(Job& job) {
 void Dispatcher::limit_wait_for_full_nodes(const Hash& id, const Lease& lease) {
   constexpr Duration kLeastWait = 10s;
   constexpr int kWorkPerWait = 4;
-  if (!lease.is_over() || !lease.awaits_nodes() || !lease.needs_every_node() || !lease.goes_back()) return;
+  const bool has_shown_need = lease.awaits_nodes() && !lease.goes_back();
+  if (!lease.is_over() || !lease.needs_every_node() || has_shown_need) return;
   const uint64_t unix_ms = clock_.unix_ms();
   const std::chrono::milliseconds age(unix_ms -
                                       std::min(unix_ms, lease.first_start() / kReplicas / kStartsPerMs));
