@@ -564,8 +564,7 @@ void RootJob::explain_losses(store::Stats& stats) const {
     log.insert(0,
                "lazuli: the job can use none of the snapshots that it was to resume, and starts from main\n");
   if (store::counter(stats, "disks_outgrown") > 0)
-    log +=
-        "lazuli: the job kept filling a node's disk by itself, so it may spill less than --node-disk there\n";
+    log += "lazuli: the job needs more than a node's disk usually has free, so it may spill less there\n";
   if (stats.repairs() > 0 && store::counter(stats, "peers_lost") > 0)
     log += "lazuli: a node or a link was lost, so some of the job's work was done again\n";
 }

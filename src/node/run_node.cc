@@ -9,6 +9,7 @@
 #include <charconv>
 #include <cstdlib>
 #include <fstream>
+#include <functional>
 
 #include "base/freed_pages.h"
 #include "base/memory.h"
@@ -16,6 +17,7 @@
 #include "base/spare_disk.h"
 #include "net/stop_signals.h"
 #include "node/crash_record.h"
+#include "node/disk_gauge.h"
 #include "node/node.h"
 #include "node/worker_processes.h"
 #include "worker/shared_memory.h"
@@ -111,7 +113,7 @@ Settings make_settings(const NodeOptions& options, const store::Crash& previous_
           .resident_bytes = own_bytes,
           .lacking_bytes = [gauge = std::make_shared<MemoryGauge>(own_bytes)](
                                Duration most_age) { return (*gauge)(most_age).lacking_bytes(); },
-          .spare_disk = [folder = options.data_dir] { return spare_bytes(folder); },
+          .spare_disk = make_disk_gauge(options.data_dir, std::bind_front(spare_bytes, options.data_dir)),
           // Not its address, since containers have their own, and share the memory.
           .machine_id = kills.boot(),
           .machine_cores = std::max<size_t>(options.usable_cores / options.threads, 1),

@@ -391,7 +391,7 @@ TEST_F(Spilling, AJobThatKeepsFillingADiskByItselfFails) {
     start(nodes, 64 * kMiB, {"forM", "3500", "2"});
     ASSERT_TRUE(run_on_shared_disk(20min)) << nodes << " nodes, " << room_bytes;
     EXPECT_THAT(cluster_->answer().error, HasSubstr("out of memory"));
-    EXPECT_THAT(log(), HasSubstr("kept filling a node's disk"));
+    EXPECT_THAT(log(), HasSubstr("more than a node's disk usually has free"));
   }
 }
 

@@ -16,7 +16,9 @@ Found by the author of [room by age](../../room-by-age.md) and by the tester of 
 | The root overlooks `disks_full` | Peers that refuse deposits make it wait too. A lower allowance ends both, and lets leaner runs try |
 
 **What remains.** A leak still waits if another job has spilled on the node, or if the disk has lost a quarter of its room within a day, also to the job's own snapshots. Both look like faults, and a wait can be undone.
-A healthy job fails, as in 0.9.0, if the disk has been full ever since its node started, or for the day before the job met it.
+A healthy job fails, as in 0.9.0, if the disk has been full ever since its node's folder was made, or for the day before the job met it. To wait there too would hang every leak under `run` on a nearly full laptop.
+
+**A bug in the fix** (t1-3, found by its tester, a model). The usual room was only in memory, so a node that restarted during a fault failed a waiting job. It is now kept in the node's folder (`DiskGauge.*`).
 
 **Cost.** A `statfs` each minute, and each second while a job is watched.
 
