@@ -10,7 +10,7 @@ using sched::read_rank;
 using sched::SparkQueue;
 using sched::TaskRecord;
 
-enum Item : uint8_t { kRoot, kTask, kAttempt, kSpark, kScout };
+enum Item : uint8_t { kRoot, kTask, kAttempt, kSpark, kScout, kSown };
 
 }  // namespace
 
@@ -76,6 +76,7 @@ std::string write_work(machine::Machine& machine, sched::Scheduler& scheduler,
       out.varint(heap.mention(*scout));
     }
   }
+  if (scheduler.ballast().has_sown()) out.byte(kSown);
   out.raw(attempts.view());
   return out.take();
 }
@@ -92,6 +93,8 @@ void load_work(machine::Machine& machine, sched::Scheduler& scheduler, std::stri
     const uint8_t item = in.byte();
     if (item == kScout) {
       machine.sparks().set_scout(heap.values.at(in.varint()));
+    } else if (item == kSown) {
+      scheduler.ballast().on_sown();
     } else if (item == kSpark) {
       const Rank rank = read_rank(in);
       const Value thunk = heap.values.at(in.varint());

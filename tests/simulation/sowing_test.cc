@@ -34,10 +34,10 @@ class Orchard : public SnapshotSite {
 
   [[nodiscard]] double count(const char* name) const { return store::counter(status().stats(), name); }
 
-  // Each node of a tree would take several bytes.
-  [[nodiscard]] testing::AssertionResult has_moved_little() const {
+  // A node of a tree that moves takes about ten bytes.
+  [[nodiscard]] testing::AssertionResult has_moved_little(uint64_t bytes_per_node = 1) const {
     const uint64_t bytes = status().stats().graph_bytes_sent();
-    return testing::AssertionResult(bytes < uint64_t{1} << std::stoi(program().arguments.at(1)))
+    return testing::AssertionResult(bytes < bytes_per_node << std::stoi(program().arguments.at(1)))
            << bytes << " bytes";
   }
 
@@ -184,6 +184,20 @@ TEST_F(Sowing, ANodeWithLittleMemoryFailsNoJob) {
   site.finish();
   EXPECT_GT(site.count("sparks_sown"), 4 * kNodes);
   EXPECT_EQ(later_runs(site.status().stats()), 0);
+}
+
+void snapshot_often(size_t /*node*/, node::Settings& settings) { settings.snapshots.interval = 20ms; }
+
+TEST_P(SownShape, ItStaysWhereItIsAfterARollback) {
+  const Program program = orchard(GetParam(), 21, 2);
+  Orchard site(program, 4, snapshot_often);
+  ASSERT_TRUE(site.await_sowing(32));
+  ASSERT_TRUE(site.await_commits(1));
+  site.kill_root();
+  site.finish();
+  EXPECT_EQ(site.count("rollbacks"), 1);
+  EXPECT_TRUE(site.has_moved_little(/*bytes_per_node=*/2));
+  EXPECT_GT(site.count("sparks_sown"), 0);
 }
 
 }  // namespace

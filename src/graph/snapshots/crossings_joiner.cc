@@ -375,7 +375,8 @@ void CrossingsJoiner::on_answer(const net::Peer& host, ByteReader& in) {
           import.route.get());
       tables.placeholders.set_hold(record, source, address);
       tables.directory.bind(address, record.remote);
-      frontier.members.push_back(Placeholders::id(record));
+      // A thunk that went with a spark may have grown into a tree, which later sparks will go to.
+      if (import.role != kLoanImport) frontier.members.push_back(Placeholders::id(record));
       settle(import, record.remote);
     }
   }

@@ -14,6 +14,12 @@ namespace {
 
 constexpr size_t kUnknownBytes = kLargePacketBytes;
 
+// A restored loan is a value, but unlike those that packets leave it has no frontier.
+bool was_lent(const Placeholder& record) {
+  return record.role == Placeholder::Role::Loan ||
+         (record.role == Placeholder::Role::Value && !record.reading.frontier);
+}
+
 }  // namespace
 
 PeerId Placement::place(Value spark, Value sibling, PeerId sender) {
@@ -65,7 +71,7 @@ std::optional<Value> Placement::lone_seed() const {
   for (const Value field : fields) {
     if (is_leaf(follow(field))) continue;
     const Placeholder* record = tables_.placeholders.of(follow(field));
-    if (seed || record == nullptr || record->role != Placeholder::Role::Loan) return std::nullopt;
+    if (seed || record == nullptr || !was_lent(*record)) return std::nullopt;
     seed = follow(field);
   }
   return seed;
