@@ -137,6 +137,7 @@ These cited commits are no longer in the repository: 070e5a6b, 09292ce0, 0add28a
 | [Waiting at scale](waiting-at-scale.md) | Who files a table's mail, and why long levels do not overlap |
 | [Tables on small machines](tables-on-small-machines.md) | Fewer packets between all pairs, and why processors and the slowest tenth still bound a level |
 | [Gifts](gifts.md) | Moving a heap to nodes that join, and why it is not evened out among the others |
+| [Sowing](sowing.md) | A kept tree is dealt out in small plots as it first grows, so its busy parts lie on all nodes |
 | [Columns](columns.md) | Buying columns, and what stops eight nodes |
 | [Vector loops](vector-loops.md) | Eight rounds of a loop at once, while none of them would leave |
 | [Any solution](any-solution.md) | `parAny`: one task takes the elements in turns, and sparks only make it quicker |
