@@ -15,3 +15,6 @@ The first fix bounded only the wait that came straight after such a run. A job t
 **Cost.** A job that does need the full node loses its snapshots if that stays full for so long.
 
 **Tests.** `Sharing.AJobWhoseSnapshotNeedsAFullNode*`, and `Crowd.EveryJobThatFitsAlone*`. Its check for idle nodes took the endless job's empty workers for work. Without those it failed for both seeds.
+
+**Other seeds.** Of seeds 1 to 24, 22 pass. In seed 6 a job waits beside an idle node for over the test's 30 s, though under 120 s, and is saved. In seed 20 a node twice stays over its limit, for 6 and 7 s where the test allows 2.
+That was not looked into, and has no test of its own, since any change of messages moves it to another seed.
