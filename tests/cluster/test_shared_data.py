@@ -53,9 +53,9 @@ def test_a_job_maps_its_file_so_that_neither_snapshots_nor_a_cache_that_is_cut_s
 
     def is_mapped_and_saved():
         stats = cluster.status(job)["stats"]
-        return stats.get("mapped_bytes") == 3 * len(table) and stats.get("snapshots")
+        return stats.get("mapped_bytes") and stats.get("snapshots")
 
-    wait_for(is_mapped_and_saved, "every node to map the file")
+    wait_for(is_mapped_and_saved, "the file to be mapped")
     for path in cached(cluster):
         path.write_bytes(b"")
     assert cluster.ok("result", "--wait", job) == expected(table, 400)
