@@ -45,6 +45,8 @@ So it takes about **2.2 times the limit, where it took 4.6.** Growing takes 1.7 
 | A node's growth outlives a major collection, and others take its word when it sends them a plot | It sowed a tree that is searched once: a thief's part lives until its lender next collects |
 | **The root's own tasks keep the growth, and it tells all nodes in the roster** | That also invites all nodes at once |
 
+A list of tiny sparks over a lazy table was sown too, since the list itself grew and was kept: a wavefront took 727 times one node's time, where it takes 17. Sparks that would keep under 16 kB each now count for nothing.
+
 The root collects early to find out, once 2 MB of growth suggest a tree of 4 MB a node. What has grown by then stays in a few pieces.
 
 ## Other shapes

@@ -14,6 +14,10 @@
 namespace lazuli::sched {
 namespace {
 
+// A spark that keeps less is not worth a loan in every walk. The growth may even be the list of such sparks.
+constexpr double kLeastBytesPerSpark = 16 << 10;
+constexpr float kMostSparksPerPlot = 256;
+
 // Where a task that was not sown begins its plots. Those of many such tasks must not all begin on one node.
 // Nor may the lists of a task that makes one after another, whose weights say nothing of their order.
 float first_number(const Rank& rank, size_t nodes) {
@@ -48,7 +52,9 @@ double Sowing::likely_bytes(const Group& group) const {
   if (group.made_at() > meter_.spurt().began_at) return 0;
   const bool is_lone = group.size() + group.gone() == 1 && !group.is_borrowed();
   const Duration waited = scheduler_.clock().read(group.made_at()) - group.made_at();
-  return meter_.spurt().bytes_per_second * seconds(is_lone ? waited : scheduler_.likely_time(group));
+  const double bytes =
+      meter_.spurt().bytes_per_second * seconds(is_lone ? waited : scheduler_.likely_time(group));
+  return bytes < kLeastBytesPerSpark ? 0 : bytes;
 }
 
 // No node sees all of the tree, so the largest guess is the best.
@@ -113,7 +119,7 @@ std::optional<Rank> Sowing::plan(const Group& group, bool has_measured) {
   // One that is borrowed, and has a plot, has reached it.
   float plot = own.plot.weight > 0 ? (group.is_borrowed() ? 0 : own.plot.weight)
                                    : (scheduler_.worked() < believes_until_ ? plot_ : 0);
-  if (plot > 0 && !Rank::fills(weight * static_cast<float>(group.size()), plot)) plot = 0;
+  if (!Rank::fills(weight * std::min(static_cast<float>(group.size()), kMostSparksPerPlot), plot)) plot = 0;
   if (has_measured && !group.is_borrowed() && group.size() == 1) {
     // Here its wait may be for other plots.
     const double bytes =
