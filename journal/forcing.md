@@ -55,9 +55,11 @@ These programs of `bench/workloads` were not tuned to. They ran on smaller input
 - **A thunk's variables are its own unless its neighbour has them too.** `bayes` reaches shared tables through private closures, and eight tries held up its fetches for up to 80 ms each.
   An object now earns once in its life, and a code whose samples are dear is not tried. I did not time that change.
 - **Only forcing could put an unneeded line in the log.** Evaluating ahead did too: see [the bug](bugs/graph/unneeded-trace.md).
+- **A thunk that is put to sleep costs nothing more.** [Its sparks ran on](bugs/graph/unneeded-sparks.md).
 
 ## What stands in the way
 
+- **The sixth blind set gained nothing in its first timing**, which had forcing. In the one program of it whose log I read, forcing never began.
 - **A lazy trie** is still slower than on one node. Local sparks are in the middle of its top thunks, and a walk passes those by. The suffix trie of `motifs` is too large to force at all.
 - **Sparks that force the values of a shared map**, as in `layers`. Those thunks are the work, so the root's own map stays lazy.
 - The thunks that a forced thunk makes earn nothing, so a deep value of small thunks is given up.

@@ -26,6 +26,9 @@ and each sender compressed the array once for every reader, one reader after the
 
 **`predict` cannot show this.** Its links limit each pair of nodes, where a real one limits each node, so it flatters whoever sends to many.
 
+**No timing has shown the gain yet.** I ran `pursuit 52 1` on eight real nodes with the slow link, but they shared two cores of a crowded machine, so processors and not links were the limit.
+It took 20.3, 24.5 and 27.5 processor seconds before, and 24.2, 26.7 and 24.5 after. Zstandard had 11.4% of the samples before and 11.2% after. Probably the readers seldom waited together there, which is when it compresses once.
+
 | Option | Verdict |
 | --- | --- |
 | A chain, in which each node sends once | Not built. It would halve the time again, but a node serves nothing while it collects, and all behind it would wait |
