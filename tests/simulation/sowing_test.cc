@@ -105,9 +105,9 @@ TEST_P(KeptShape, TheRootSeesThatItIsKept) {
 
 INSTANTIATE_TEST_SUITE_P(Sowing, KeptShape, testing::Values("binary", "strict", "rose", "list"));
 
-TEST(Unsown, IsWhatIsNotKept) {
-  for (const Program& program :
-       {orchard("once", 22, 1), orchard("sort", 18, 0), workload("queens", {"10", "4"})}) {
+TEST(Unsown, IsWhatIsNotKeptOrIsShared) {
+  for (const Program& program : {orchard("once", 22, 1), orchard("sort", 18, 0), orchard("shared", 19, 1),
+                                 workload("queens", {"10", "4"})}) {
     Orchard site(program, 4);
     site.finish();
     EXPECT_EQ(site.count("sparks_sown"), 0);

@@ -29,6 +29,24 @@ float first_number(const Rank& rank, size_t nodes) {
   return static_cast<float>(((hash * kOddMultiplier) >> 32) % nodes);
 }
 
+// Whether all that a spark reaches is little, and here. Otherwise the growth may be of a lazy structure that
+// the sparks share, which stops, and which every node needs.
+bool is_self_contained(Value spark) {
+  constexpr size_t kMostObjects = 256;
+  absl::flat_hash_set<uint64_t> seen{spark.bits};
+  for (std::vector<Value> pending{spark}; !pending.empty();) {
+    const Value object = pending.back();
+    pending.pop_back();
+    if (!object.is_evaluated() && !object.header().is_thunk()) return false;
+    for (const Value field : object.pointers()) {
+      const Value value = follow(field);
+      if (!value.is_immediate() && seen.insert(value.bits).second) pending.push_back(value);
+      if (seen.size() > kMostObjects) return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 void Sowing::set_roster(const Roster& roster, std::vector<net::Peer> nodes, const net::Peer& self) {
@@ -71,8 +89,9 @@ void Sowing::estimate_plot() {
   double tree_bytes = 0;
   scheduler_.sparks().for_each_group([&](const Group& group) {
     // A spark that is sown also waits for other plots.
-    if (const float weight = group.rank().weight.value(); weight > 0 && group.rank().plot.weight == 0)
-      tree_bytes = std::max(tree_bytes, likely_bytes(group) / weight);
+    const float weight = group.rank().weight.value();
+    const double bytes = weight > 0 && group.rank().plot.weight == 0 ? likely_bytes(group) / weight : 0;
+    if (bytes > tree_bytes && is_self_contained(group.thunk())) tree_bytes = bytes;
   });
   spdlog::trace("{} seems to grow a tree of {:.0f} MB, and {} it", self_.address.str(), tree_bytes / 1e6,
                 meter_.keeps() == true ? "to keep" : "is not known to keep");

@@ -1,5 +1,6 @@
 -- Grows a heap of about 2^SIZE nodes, keeps it, and walks it so many times. Arguments: SHAPE SIZE WALKS.
--- The third sixteenth of it has most of each walk's work. The last two shapes keep nothing.
+-- The third sixteenth of it has most of each walk's work. Of the last three shapes, two keep nothing, and in one
+-- all sparks read the whole tree.
 module Main (main) where
 
 import Control.Parallel
@@ -76,6 +77,7 @@ program "rose" size = \walk -> fifths walk 0 65536 (1 + size * 3 `div` 7) tree w
 program "list" size = \walk -> sum (parMap rseq (\(i, tree) -> plain walk (effort walk (64 * i)) (size - 10) tree) shards)
   where shards = [(i, grow (size + i)) | i <- [0 .. 1023]]
 program "once" size = \walk -> halves walk 0 65536 size (grow (size + walk))
+program "shared" size = \walk -> sum (parMap rseq (\i -> plain (walk + i) 1 (size - 3 + min 3 i) tree) [0 .. 31]) where tree = grow size
 program "sort" size = \walk -> sum (take 1000 (drop walk (sorted size walk)))
 program name _ = error ("no program " ++ name)
 
