@@ -47,6 +47,9 @@ So it takes about **2.2 times the limit, where it took 4.6.** Growing takes 1.7 
 
 A list of tiny sparks over a lazy table was sown too, since the list itself grew and was kept: a wavefront took 727 times one node's time, where it takes 17. Sparks that would keep under 16 kB each now count for nothing.
 
+A lazy trie that all sparks share was sown as well, in three of five runs of `bench/blind-6/wordsquares`, whose first timing had one run four times as long as before. Its first sparks grow the trie on the root while the others wait.
+Now only a spark that reaches under 256 objects in all counts, and none of five runs was sown. It was not timed again. A tree whose sparks share a large boxed table is therefore not sown, and a shared top-level constant is not seen.
+
 The root collects early to find out, once 2 MB of growth suggest a tree of 4 MB a node. What has grown by then stays in a few pieces.
 
 ## Other shapes

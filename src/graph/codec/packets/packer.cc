@@ -378,9 +378,12 @@ void Packer::put_unevaluated(Value value, Place place) {
       try_lend(value, entry, plan_.roots == Plan::Roots::Sparks)) {
     return;
   }
+  // A restore takes every thunk that another node refers to for shared, even a sown spark's own.
+  const bool is_shared =
+      directory.has(entry, plan_.is_sown && place.is_variable ? Flag::Repeated : Flag::Shared);
   const bool is_private = is_thunk && plan_.lends && place.is_private && !place.is_root &&
-                          !place.is_element && !directory.has(entry, Flag::Shared) &&
-                          !directory.has(entry, Flag::Settled) && !is_varying(value, header) &&
+                          !place.is_element && !is_shared && !directory.has(entry, Flag::Settled) &&
+                          !is_varying(value, header) &&
                           (place.is_feed || tables_.code.of(header).is_lendable());
   // What a spark reads directly is probably its own to build on. What lies in data may be anybody's.
   // But a lender holds a tree until its next major collection, and with it all that the spark has searched.
