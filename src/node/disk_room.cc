@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kHalfDay = 12h;
 constexpr Duration kInterval = 1min;
 constexpr Duration kWatchingInterval = 1s;
+// Between two runs the room is free only for a moment: the last file goes slowly, and the next fills fast.
+constexpr Duration kChangeOfRuns = 5s;
+constexpr Duration kIntervalInChange = 20ms;
 // With the first, which is not watched, that is five runs of about a minute.
 constexpr int kMostOutgrownRuns = 4;
 constexpr int kMostHalvings = 40;
@@ -35,7 +38,10 @@ void DiskRoom::measure(Time now) {
 
 Time DiskRoom::step(Time now) {
   if (!gauge_) return kNever;
-  const Duration interval = records_.empty() ? kInterval : kWatchingInterval;
+  Duration interval = records_.empty() ? kInterval : kWatchingInterval;
+  for (const Record& record : records_ | std::views::values) {
+    if (now < record.last_run + kChangeOfRuns) interval = kIntervalInChange;
+  }
   if (!measured_at_ || now >= *measured_at_ + interval) measure(now);
   return measured_at_.value_or(now) + interval;
 }
@@ -44,7 +50,9 @@ size_t DiskRoom::begin_run(const std::string& job, size_t most_bytes, Time now) 
   const auto found = records_.find(job);
   if (found == records_.end()) return most_bytes;
   Record& record = found->second;
-  record = {.usual_bytes = record.usual_bytes, .outgrown_runs = record.outgrown_runs, .last_run = now};
+  if (now >= record.last_run + kChangeOfRuns) record.most_bytes = 0;
+  record.least_bytes = SIZE_MAX;
+  record.last_run = now;
   measure(now);
   if (record.most_bytes / 2 > record.usual_bytes + kSlackBytes) record.outgrown_runs = 0;
   if (record.outgrown_runs < kMostOutgrownRuns) return most_bytes;
@@ -56,9 +64,13 @@ void DiskRoom::on_refused_run(const std::string& job, bool have_others_spilled, 
   Record& record = records_[job];
   record.last_run = now;
   record.usual_bytes = std::max({record.usual_bytes, most_bytes_[0], most_bytes_[1]});
-  const bool has_outgrown = record.most_bytes >= record.usual_bytes / 4 * 3 &&
+  const bool has_outgrown = record.most_bytes >= record.usual_bytes / 3 * 2 &&
                             record.least_bytes <= kSlackBytes && !have_others_spilled;
-  record.outgrown_runs = has_outgrown ? std::min(record.outgrown_runs + 1, kMostHalvings) : 0;
+  // One reading that has missed the room does not undo the rest, but a fault lifts a lowered allowance at
+  // once.
+  record.outgrown_runs = has_outgrown ? std::min(record.outgrown_runs + 1, kMostHalvings)
+                                      : std::clamp(record.outgrown_runs - 1, 0, kMostOutgrownRuns - 1);
+  record.most_bytes = 0;
 }
 
 }  // namespace lazuli::node

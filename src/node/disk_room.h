@@ -11,7 +11,7 @@
 //
 // After several such runs in a row, the job's allowance here is what the disk has to spare. Past that it runs
 // out of memory as on a small disk. The allowance halves with each further one, since the machine's other
-// nodes and the job's snapshots take from the same room. Any other refused run begins the count again.
+// nodes and the job's snapshots take from the same room. Any other refused run takes from the count.
 #pragma once
 
 #include <array>
