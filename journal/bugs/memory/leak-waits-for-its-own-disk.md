@@ -22,6 +22,7 @@ A healthy job fails, as in 0.9.0, if the disk has been full ever since its node'
 
 **Another** (t1-4, likewise). On a real disk of 256 MB the job still waited. Its room was free for a fraction of a second between runs, which a reading each second missed, its own snapshot kept up to a quarter, and one miss began the count again.
 The node now reads every 20 ms around a change of runs, asks for two thirds, and takes one from the count for a miss (`DiskRoom.*`).
+Of four starts that then began to wait, three failed after about 310 s. The fourth still waited after 11 minutes, since its snapshots held 95 to 120 MiB of 230. **That is open,** and has no test: the job's own files in the vault should count as its room.
 
 **Cost.** A `statfs` each minute, and more while a job is watched. A healthy job can fail if others take up to a third of the usual room for five minutes, and it needs that.
 
