@@ -124,6 +124,7 @@ These cited commits are no longer in the repository: 070e5a6b, 09292ce0, 0add28a
 | [Small gains on one core](small-gains-on-one-core.md) | Cut-offs, short sorts, drafts of maps and `dropWhile`, each timed alone |
 | [Split choices](split-choices.md), [kept lists](kept-lists.md) | Two ways to share work among a loop's turns, and the leaks that undid them |
 | [Where the time goes](where-the-time-goes.md) | Trees, heaps and tables on up to 2,000 cores, beside their limits |
+| [Full size](full-size.md) | The main jobs on 200 machines before and after the work on speed, and what stands in the way |
 | [Waves](waves.md) | A job gets more nodes as it uses processor time |
 | [Edens](edens.md) | A private space for each thread, and why large nurseries cost 32 threads so much |
 | [Shares](shares.md) | Shares, the critical path of programs that share data, and what each hint is worth |
