@@ -12,7 +12,7 @@ three or four nodes, and each of six later walks waited for them. The machines w
 | Remedy | Walk | Source |
 | --- | --- | --- |
 | None | 2.7 | Measured |
-| **Plots in turn, 64 a node** | 0.73 to 0.93 | Simulated |
+| **Plots in turn,** 64 a node | 0.73 to 0.93 | Simulated |
 | Plots by hash | 1.09 | Modelled |
 | One range a node, by speed | 4.8 | Modelled |
 | Idle nodes grow busy subtrees again | 0.54 | A modelled bound. It needs a recipe and a price for every subtree. Not built |
@@ -30,7 +30,16 @@ Each figure is one run, from submit to result. All printed the same answer as th
 | Both | | | 25.0, 29.6 | 32,000 |
 | No unfolding | 14.6 | 2,153 | | |
 
-So it takes about **2.2 times the limit, where it took 4.6.** Growing takes 1.7 to 2.1 s, and a later walk 1.1 to 1.2, where it took 2.7.
+So those took about 2.2 times the limit, against 4.6. Growing takes 1.7 to 2.1 s, and a later walk 1.1 to 1.2, where it took 2.7.
+
+The last build ran on 200 other machines, which were noisier. There a27296cf took 16.7, 21.1 and 33.6 s. Two sizes of plots were then timed in turn, against a limit of 4.3 s:
+
+| Plots a node | Seconds |
+| --- | --- |
+| 64, or 16,384 in all | 12.8, 10.4, 13.1, 11.1 |
+| **32, or 8,192** | 10.3, 9.9, 11.0, 10.7 |
+
+That is **2.3 to 2.6 times the limit, so the target of twice is missed.**
 
 - **Stealing during growth is what shares by speed.** Without it the slowest machines were last in every walk, with up to twice the median's work. I had guessed that it only added noise, since a node's work showed no relation to its measured speed. That was the sign that it worked. So turns by measured speed were not built.
 - **More plots lose.** 240 more loans a node added about 0.2 s to each node's walk, so a loan costs its two ends most of a millisecond on these machines.
@@ -77,7 +86,7 @@ None was timed by itself. Censuses are unchanged: at 60 GB none is begun.
 
 ## What stands in the way
 
-- **The last node has 1.5 times the median's work in each walk:** 0.9 to 1.0 s against 0.63. It is the same nodes each time. A busiest 64th has 256 plots for 200 nodes, so some have two, and speeds drift after the tree has grown. Finer plots would mend the first if a loan were cheaper.
+- **The last node has 1.5 times the median's work in each walk:** 0.9 to 1.0 s against 0.63. It is the same nodes each time. The busiest 64th had 256 plots for 200 nodes, so some have two, and speeds drift after the tree has grown. Finer plots would mend the first if a loan were cheaper.
 - A snapshot at about half a second halves the workers' share of the cores for 0.4 s. A later one, of the whole heap, stopped a job for 1.5 s.
 - **Queries that walk down a shared tree gain nothing.** `bench/blind-6/grove`, which another model wrote, grows 8 GB and then has each spark answer 1,000 queries anywhere in it. On 32 machines it passed a limit of 70 s with or without sowing, and sent 122 GB for 177 s of work.
   Its sparks have no part of their own to follow, so each node fetches all of the tree. That needs a task that moves in the middle of its work, or a program that sorts its queries by subtree.

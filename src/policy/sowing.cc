@@ -8,7 +8,7 @@ namespace {
 
 // Each plot costs a loan in every walk, so a walk of the least one should still take far longer. With fewer
 // plots a busy part of the tree reaches fewer nodes. journal/sowing.md has the measurements.
-constexpr double kPlotsPerNode = 64;
+constexpr double kPlotsPerNode = 32;
 constexpr double kLeastPlotsPerNode = 16;
 constexpr double kLeastPlotBytes = 256 << 10;
 constexpr double kBestPlotBytes = 8 << 20;

@@ -9,6 +9,6 @@ An unsown tree has few such references, and a sown one has many. The node also f
 
 **Fix.** A lent thunk is in no frontier after a restore, as it was in none before. A part says whether its node had heard of sowing. A sown spark takes its own thunks along unless they have copies. The case's fullest node now has 116 to 148 MB.
 
-**Test.** `SownShape.ItStaysWhereItIsAfterARollback`. Its three shapes sent 9.1, 10.1 and 8.2 MB with the frontier as it was, and send 0.6 to 3.0.
+**Test.** `SownShape.ItStaysWhereItIsAfterARollback`. Its three shapes sent 9.1, 10.1 and 8.2 MB with the frontier as it was, and send 0.5 to 2.2.
 
 **Cost.** A restored task that reads many lent thunks in turn fetches each by itself. A part may have one more byte.

@@ -111,6 +111,9 @@ bool Ballast::holds(const SparkQueue::Group& group, Duration each, bool is_thief
         (!follows && !has_spilled_ && !is_spread(group.thunk(), group.sibling()) && !is_lazy);
     if (follows) is_free ? ++light_[group.code()] : light_[group.code()] = 0;
     weighing = {is_free ? 0ns : clock_.processor_time(), group.gone(), is_free ? 0 : objects, is_lazy, now};
+    // The same, where the first child lies here and has hidden the others from a short look.
+    if (has_sown_ && recursions_.contains(group.code()) && is_spread(group.thunk(), group.sibling()))
+      weighing.objects = SIZE_MAX;
   }
   if (*weighing.objects == 0) return false;
   if (!is_thief_idle) return true;

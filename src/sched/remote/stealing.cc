@@ -480,7 +480,9 @@ void Stealing::grant(const net::Peer& to, const Batch& batch, Occasion occasion,
   if (std::optional<wire::Bundle> bundle = is_fine ? bundles_.lend(batch.thunks, to) : std::nullopt) {
     *grant.mutable_bundle() = std::move(*bundle);
   } else {
-    grant.set_loans(heap_.lend(batch.thunks, to, /*is_sown=*/batch.runs.front().rank.plot.weight > 0));
+    // A restored spark's rank does not say that it was sown.
+    const bool is_sown = batch.runs.front().rank.plot.weight > 0 || scheduler_.ballast().has_sown();
+    grant.set_loans(heap_.lend(batch.thunks, to, is_sown));
   }
   spdlog::trace(
       "grant at {:.6f} from {} to {}: {} sparks of code {} at depth {}, {} us each{}, {} bytes, {} left",
