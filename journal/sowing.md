@@ -79,8 +79,10 @@ Two bugs came with sowing: [refused plots](bugs/repair/refused-plots.md), and [a
 | Change | Why |
 | --- | --- |
 | What plots promote brings on no major collection, up to half of the limit | In `predict`, eight nodes make 8 or 9 in all, the first on each. It counts as live for other jobs and in `status` |
-| After a major collection that frees under a tenth, any heap may grow eightfold, within an eighth of its limit | For one node too |
-| After such a one, a heap of 32 MB rests eight times as long before a timed one | Among 200 nodes, some node would always be in one |
+| After a major collection that frees under a tenth, a heap of 32 MB rests eight times as long before a timed one | Among 200 nodes, some node would always be in one |
+
+02546c8f also let any heap grow eightfold after such a collection. That is removed: a job's size is what its last major collection found, so one that had grown far past that still counted as small,
+and took memory that its machine lacked (`test_a_job_waits_while_another_program_holds_the_machines_memory`). The runs on separate machines had it.
 
 None was timed by itself. Censuses are unchanged: at 60 GB none is begun.
 

@@ -30,17 +30,6 @@ TEST(Pacing, ItEarnsNoneBeyondAnEighthOfTheLimit) {
   EXPECT_EQ(pacing.threshold_bytes(), 200 * kMiB);
 }
 
-TEST(Pacing, AHeapThatOnlyGrowsIsSeldomTracedWhileMemoryIsPlentiful) {
-  const auto next_major_bytes = [](size_t limit_bytes, size_t old_bytes) {
-    Pacing pacing(0, limit_bytes, kThreads, kThreads);
-    pacing.note({.is_major = true}, {.tally = {.marked_words = 50 * kMiB / kWordBytes}}, old_bytes, {});
-    return pacing.threshold_bytes();
-  };
-  EXPECT_EQ(next_major_bytes(16'000 * kMiB, 52 * kMiB), 400 * kMiB);
-  EXPECT_EQ(next_major_bytes(1600 * kMiB, 52 * kMiB), 200 * kMiB);
-  EXPECT_LE(next_major_bytes(16'000 * kMiB, 60 * kMiB), 120 * kMiB);
-}
-
 TEST(Pacing, PagesAreKeptOverADipButNotForEver) {
   Pacing pacing(0, 16'000 * kMiB, kThreads, kThreads);
   note_majors(pacing, 2, 400 * kMiB);
