@@ -59,6 +59,8 @@ A list of tiny sparks over a lazy table was sown too, since the list itself grew
 A lazy trie that all sparks share was sown as well, in three of five runs of `bench/blind-6/wordsquares`, whose first timing had one run four times as long as before. Its first sparks grow the trie on the root while the others wait.
 Now only a spark that reaches under 256 objects in all counts, and none of five runs was sown. It was not timed again. A tree whose sparks share a large boxed table is therefore not sown, and a shared top-level constant is not seen.
 
+Three tests of full nodes went back or failed for memory when they were sown. So no node begins to sow if its limit is under 128 MB or half used, or if the tree seems to need half of all the nodes' memory. Why sown data spills worse was not found.
+
 The root collects early to find out, once 2 MB of growth suggest a tree of 4 MB a node. What has grown by then stays in a few pieces.
 
 ## Other shapes

@@ -17,6 +17,8 @@ namespace {
 // A spark that keeps less is not worth a loan in every walk. The growth may even be the list of such sparks.
 constexpr double kLeastBytesPerSpark = 16 << 10;
 constexpr float kMostSparksPerPlot = 256;
+// Room for a few of the largest plots, since the size of a tree is only guessed.
+constexpr size_t kLeastLimitBytes = size_t{128} << 20;
 
 // Where a task that was not sown begins its plots. Those of many such tasks must not all begin on one node.
 // Nor may the lists of a task that makes one after another, whose weights say nothing of their order.
@@ -96,6 +98,12 @@ void Sowing::estimate_plot() {
   spdlog::trace("{} seems to grow a tree of {:.0f} MB, and {} it", self_.address.str(), tree_bytes / 1e6,
                 meter_.keeps() == true ? "to keep" : "is not known to keep");
   if (!policy::plot_weight(tree_bytes, all_nodes_)) return;
+  // Equal turns take no heed of room, and a plot that is begun cannot leave. So memory must be plentiful.
+  const heap::Heap& heap = scheduler_.heap();
+  const double all_room_bytes = static_cast<double>(all_nodes_) * static_cast<double>(heap.limit_bytes());
+  if (!policy::kSowing.applies(heap.limit_bytes() >= kLeastLimitBytes &&
+                               heap.old_bytes() < heap.limit_bytes() / 2 && tree_bytes < all_room_bytes / 2))
+    return;
   if (!policy::kSowing.applies(meter_.keeps() == true)) {
     if (!meter_.keeps()) scheduler_.heap().request_collection(/*major=*/true);
     return;
