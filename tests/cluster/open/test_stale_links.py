@@ -6,7 +6,6 @@ import time
 
 from fleet import NEVER, on_fleets, repeat
 from harness import wait_for
-from known_bugs import known_bug
 from lab import PORT, system
 from stage import ENDLESS, JOB, PROGRAMS, comes_true, in_lab, setting_up, start
 
@@ -112,7 +111,6 @@ def test_few_pairs_of_nodes_talk_once_a_table_is_finished(fleet):
     assert comes_true(lambda: talking_pairs() < 3 * len(machines), seconds=8), talking_pairs()
 
 
-@known_bug("a share can overtake the invitation, and its node's answer is taken for a loss")
 @on_fleets(**NEVER, LAZULI_SWITCHES="-race,-retreat,-prices,+shares")
 def test_a_node_that_joins_during_a_job_causes_no_repair(fleet):
     """The invitation comes through one of the root's children, whose links are the slower."""
