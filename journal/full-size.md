@@ -79,3 +79,14 @@ Where the time goes now, in single runs. The heap's is of the first build with s
 | Gain over 1x4, geometric mean | 2.47, 2.03, 1.81 | 1.55, 2.12, 1.88 |
 
 `wordsquares` was sown by mistake in some runs, which 4f5c0cd2 mends. So the set is no longer blind for that program.
+
+## Later runs
+
+At 2ffbdb47, which no longer lets a heap grow eightfold between major collections, the heap took 11.5, 10.4 and 13.6 s on 200 other machines. Its limit there was 4.7 s.
+
+That build also ran the sixth blind set once on one separate machine of four cores, and once on eight. The geometric mean of the gains was **1.48**, against a target of 2. a27296cf was not run beside it.
+
+| Machines | `wordsquares` | `keys` | `decisions` | `breeding` | `peptides` | `williamson` | `nonograms` | `reversi` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| One | 41.1 | 19.1 | 35.0 | 34.6 | 29.9 | 17.7 | 17.6 | 54.8 |
+| Eight | 9.7 | 26.0 | 22.3 | 39.9 | 43.4 | 15.1 | 4.0 | 36.2 |

@@ -473,8 +473,9 @@ void Buyer::open(Region& region, Opening opening, int64_t cost_bytes) {
 
 void Buyer::ask(Region& region, PieceRange range, bool is_awaited) {
   Supply& supply = region.supply;
+  // A region that was sealed here has every piece, and no record of what was asked for.
   const auto is_lacking = [&](uint32_t index) {
-    return !supply.is_asked[index] && region.bytes_of(index) == nullptr;
+    return region.bytes_of(index) == nullptr && !supply.is_asked[index];
   };
   for (uint32_t end = range.end; end > range.first;) {
     uint32_t first = end;
